@@ -45,3 +45,11 @@ On quieter cores that ratio to `mpiexec` went from 1.10 to 0.97 with 16 ranks of
 An idle launcher of 128 slots went from 1.26% of a core to 0.73%, by the epoll and by one reading of each rank's state in place of two. What is left is its tick of 100 ms, and that reading.
 
 libpmix's maps are no smaller: [its own entries for each rank](restart-time.md#the-maps) are the cost. They are now [made only on demand](bugs/launchers-in-a-large-world.md).
+
+## At full size it does not start
+
+`bench/world/run` with 2,500 nodes of 16 and a node timeout of 5 s failed on 32 cores, in three runs each of 49eb4ba and 984b8f5. The world restarted "since a node was out of touch",
+9 or 10 times in 185 s on the later commit. The earlier one restarted 6, 1 and 9 times, and its one second world became whole. No fault was played.
+
+Up to 38,000 tasks were runnable at once; memory and process ids sufficed. The likely cause is that starting ranks starve a daemon or launcher, and that the restart repeats the load.
+A quicker start of ranks would make that worse. Stand-ins at a lower priority have not been tried.

@@ -82,3 +82,17 @@ A stall that begins just before a member's release adds its whole 200 ms. So the
 | Hold all reads at the coordinator during an alarm | A member that is blocked in 'latest' could not arrive |
 | Mend an alarm for a second death | The dead member's value can't be taken out of a merged arrival |
 | Keep only the members' own calls back, and let bulk end the wait | 146 (187) beside 141 (219), in one run. With both it was 129 (167) |
+
+## All together, beside 0.4.0
+
+4e19038 and 39256a4 took turns at full size. Cells are each run's median, in ms. The host was busy but for 4e19038's first run and 39256a4's last, and the newer drill also counts stalled members.
+
+| | 4e19038 | 39256a4 |
+| --- | --- | --- |
+| An idle crash, by `bench/run` | 56, 127, 66 | 92, 82, 62 |
+| Its floor | 24, 33, 31 | 41, 30, 22 |
+| `speed/peak.toml`, a crash | 343, 710, 587 | 398, 427, 372 |
+| The same, a lost node | 1,176, 1,612, 1,815 | 1,127, 1,356, 1,019 |
+| `speed/silent-node.toml` | 876, 952, 928 | 715, 743, 717 |
+
+Only the silent node's gain is clear of the noise. Members that sleep in `pset_wait` get no alarm, and their crash at peak spends 150 to 190 ms between the outcome and the last release.

@@ -61,6 +61,17 @@ def test_a_job_that_fills_every_core_keeps_its_limits(name):
 
 
 @whole_machine
+@pytest.mark.xfail(reason="nodes fall out of touch while the ranks start")
+def test_a_world_of_40000_ranks_starts_on_one_machine():
+    with open("/proc/sys/kernel/pid_max") as most:
+        if int(most.read()) < 100_000:
+            pytest.skip("it needs a kernel.pid_max of 100,000")
+    subprocess.run([ROOT / "bench/world/run", "--bin", BIN, "--node-timeout", "5s",
+                    "--process-timeout", "30s", "--election-timeout", "2s",
+                    "--faults", "rank", "silent", "rack"], check=True, timeout=900)
+
+
+@whole_machine
 def test_an_hour_of_hiccups_evicts_nobody():
     scenario = ROOT / "scenarios/long/hiccups.toml"
     subprocess.run([BIN / "pset-drill", "run", scenario], check=True, timeout=4000)
