@@ -44,6 +44,7 @@ def test_replies_that_are_lost_after_a_flap_evict_nobody():
                     "lose the carrier"], check=True)
 
 
-@pytest.mark.parametrize("seed", ["42035480", "42045024"])
+@pytest.mark.parametrize("seed", ["42035480", "42045024", pytest.param(
+    "44046457", marks=pytest.mark.xfail(reason="four flaps and packet loss evict a live node"))])
 def test_overlapping_hiccups_evict_nobody(seed):
     subprocess.run([BIN / "pset-sim", "--seed", seed], check=True)
