@@ -239,7 +239,8 @@ SetChange Draft::describe(const std::string& name, Working set) {
   }
   change.splices =
       set.mended ? std::move(set.mended->splices) : diff(before->members.slots(), set.slots);
-  change.digest = digest_after(before->digest, change.splices);
+  // Kept out of the change until its form is chosen, which the digest's length must not sway.
+  const uint64_t digest = digest_after(before->digest, change.splices);
   spend(change.splices.size() * kSpliceEffort);
   const Members after =
       set.mended ? set.mended->list : after_splices(before->members, change.splices);
@@ -250,6 +251,7 @@ SetChange Draft::describe(const std::string& name, Working set) {
     change.whole = change.whole || encode(list).size() < encode(change).size();
     if (change.whole) change.splices = std::move(list.splices);
   }
+  change.digest = digest;
   if (!change.whole) change.excerpt = excerpt_for(change, before->members, after);
   if (change.whole || (change.excerpt && change.excerpt->rank == 0)) {
     change.parents = std::move(set.parents);

@@ -147,7 +147,7 @@ class Tangle {
   Job job{R"(set = [{name = "first", ranks = "0"}])", ranks_};
 };
 
-RC_GTEST_PROP(NaiveTwin, MakesTheSameVersionsInEveryRepair, (uint64_t seed)) {
+void compare_every_repair(uint64_t seed) {
   Tangle tangle(seed);
   Job& job = tangle.job;
   View before = job.view();
@@ -159,6 +159,14 @@ RC_GTEST_PROP(NaiveTwin, MakesTheSameVersionsInEveryRepair, (uint64_t seed)) {
     before = job.view();
   };
   for (int strikes = 0; strikes < 120; ++strikes) tangle.strike();
+}
+
+RC_GTEST_PROP(NaiveTwin, MakesTheSameVersionsInEveryRepair, (uint64_t seed)) {
+  compare_every_repair(seed);
+}
+
+TEST(NaiveTwin, AgreesWhereSplicesAndTheWholeListTakeAboutTheSameBytes) {
+  EXPECT_NO_THROW(compare_every_repair(881313277));
 }
 
 StuckMeeting naive_description(const Set& set, const std::set<uint32_t>& arrived) {
