@@ -1,6 +1,7 @@
 """A daemon touches only what it made, whatever else is in its folder or comes there later."""
 
 import os
+import re
 
 import pset
 import pytest
@@ -85,7 +86,6 @@ def test_a_users_later_node_folder_is_no_part_of_a_local_cluster(make_cluster, n
     assert results.read_text() == TEXT and (cluster.node(0) / "log").exists()
 
 
-@pytest.mark.xfail(reason="a daemon's folder is deleted whole", strict=True)
 def test_a_local_cluster_deletes_no_users_file_inside_a_daemons_folder(make_cluster):
     cluster = make_cluster().up(1)
     (cluster.node(0) / "results").write_text(TEXT)
@@ -93,3 +93,35 @@ def test_a_local_cluster_deletes_no_users_file_inside_a_daemons_folder(make_clus
         cluster.pset("down")
         cluster.pset("up", "--nodes=1")  # which may refuse instead
     assert list(cluster.dir.rglob("results"))
+
+
+@pytest.mark.parametrize("name", [
+    "previous/node0/results", "previous/node0/job", "previous/node0/out/log",
+    "previous/node0/earlier/mine/log", "previous/rank9.pid/log", "cluster.starting/older/results"])
+def test_a_local_cluster_names_a_users_file_in_an_old_job_and_starts_once_that_is_gone(
+        make_cluster, name):
+    cluster = make_cluster()
+    for _ in range(2):
+        cluster.up(1).json("down")
+    results = cluster.dir / name
+    results.parent.mkdir(parents=True, exist_ok=True)
+    results.write_text(TEXT)
+    refused = cluster.pset("up", "--nodes=1")
+    assert refused.returncode == 2 and results.read_text() == TEXT
+    os.rename(re.search(r"(\S+) is not pset's", refused.stderr)[1], cluster.folder / "moved")
+    cluster.up(1)
+    assert not (cluster.dir / "cluster.starting").exists()
+
+
+def test_a_local_cluster_deletes_no_users_file_with_a_start_that_failed(make_cluster):
+    cluster = make_cluster()
+    script = cluster.folder / "script"
+    script.write_text("#!/no/such/interpreter\n")
+    script.chmod(0o700)
+    layout = cluster.layout('[[set]]\nname = "all"\nranks = "0"\n')
+    assert cluster.pset("run", "--nodes=1", "--layout", layout, "--", script).returncode == 2
+    for folder in "node0", "cluster.starting":
+        (cluster.dir / folder / "results").write_text(TEXT)
+    cluster.up(1)
+    left = [path for path in (cluster.dir / "cluster.starting").rglob("*") if not path.is_dir()]
+    assert [path.name for path in left] == 2 * ["results"]

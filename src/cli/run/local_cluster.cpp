@@ -9,13 +9,13 @@
 #include <algorithm>
 #include <fstream>
 #include <random>
-#include <regex>
 #include <thread>
 
 #include "base/address.hpp"
 #include "base/own_folder.hpp"
 #include "cli/daemons.hpp"
 #include "cli/output.hpp"
+#include "cli/run/job_files.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
 #include "local/unix_socket.hpp"
@@ -88,19 +88,6 @@ void write_hosts(const fs::path& path, const std::vector<Address>& addresses, ui
   if (!file.flush()) throw system_failure("write " + path.string());
 }
 
-// The entries of a state directory that belong to one job. Users may keep their own beside them.
-std::vector<fs::path> job_files(const fs::path& state) {
-  static const std::regex kOurs(R"(hosts|key|rank\d+\.pid)");
-  static const std::regex kNode(R"(node\d+)");
-  std::vector<fs::path> found;
-  for (const fs::path& path : fs::directory_iterator(state)) {
-    const std::string name = path.filename();
-    if (std::regex_match(name, kOurs) || (std::regex_match(name, kNode) && is_node_directory(path)))
-      found.push_back(path);
-  }
-  return found;
-}
-
 Failure in_the_way(const fs::path& path) {
   return Failure(PSET_BAD_ARGUMENT, "{} is in the way of a local cluster; choose another --dir",
                  path.string());
@@ -120,18 +107,6 @@ void require_room_for_nodes(const fs::path& state, uint32_t nodes) {
   for (uint32_t node = 0; node < nodes; ++node) {
     const fs::path dir = node_directory(state, node);
     if (fs::exists(dir) && !is_node_directory(dir)) throw in_the_way(dir);
-  }
-}
-
-// The job there is about to be deleted, and a user may have put more beside it, or made the folder.
-void require_only_a_job_in(const fs::path& previous) {
-  if (!fs::exists(previous)) return;
-  const std::vector<fs::path> ours = job_files(previous);
-  const std::set<fs::path> known(ours.begin(), ours.end());
-  for (const fs::path& path : fs::directory_iterator(previous)) {
-    if (known.contains(path)) continue;
-    throw Failure(PSET_BAD_ARGUMENT,
-                  "{} is not pset's, and a new job would delete it; move it away", path.string());
   }
 }
 
@@ -194,7 +169,6 @@ LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
   umask(mask);
   const Descriptor folder = must(open_own_folder(state_));
   if (!is_local_cluster(state_)) require_no_foreign_files(state_);
-  require_only_a_job_in(previous_directory(state_));
   lock_ = open_in(folder, kClusterLockName, O_RDWR | O_CREAT);
   if (!lock_) throw system_failure("write in " + state_.string());
   const bool locked = flock(lock_.get(), LOCK_EX | LOCK_NB) == 0;
@@ -205,6 +179,8 @@ LocalCluster::LocalCluster(fs::path state) : state_(std::move(state)) {
                   "--dir",
                   state_.string());
   }
+  require_only_a_job_in(previous_directory(state_));
+  for (const char* shelf : {kOlder, kFailed}) require_only_a_job_in(state_ / kStarting / shelf);
 }
 
 JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Children& children,
@@ -260,10 +236,10 @@ void LocalCluster::set_last_job_aside() const {
     const bool failed = fs::exists(starting / kCleared);
     const fs::path shelf = failed ? starting / kFailed : previous_directory(state_);
     if (failed) {
-      fs::remove_all(shelf);
+      remove_job_in(shelf);
     } else if (!fs::exists(starting / kMoving)) {
       if (fs::exists(shelf)) {
-        fs::remove_all(starting / kOlder);
+        remove_job_in(starting / kOlder);
         fs::rename(shelf, starting / kOlder);
       }
       mark(kMoving);
@@ -276,8 +252,10 @@ void LocalCluster::set_last_job_aside() const {
 }
 
 void LocalCluster::confirm() const {
-  fs::remove(state_ / kStarting / kCleared);
-  fs::remove_all(state_ / kStarting);
+  const fs::path starting = state_ / kStarting;
+  fs::remove(starting / kCleared);
+  for (const char* shelf : {kOlder, kFailed}) remove_job_in(starting / shelf);
+  ::rmdir(starting.c_str());
 }
 
 void LocalCluster::await_daemons(Children& children, Duration patience, bool with_job) const {

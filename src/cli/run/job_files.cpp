@@ -1,0 +1,112 @@
+#include "cli/run/job_files.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "cli/daemons.hpp"
+#include "cli/failure.hpp"
+#include "storage/stored_log.hpp"
+
+namespace pset::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kFirstFormatWithPrefixedNames = 6;
+
+// No link is followed, since it may lead to the user's files.
+bool is_folder(const fs::path& path) { return fs::is_directory(fs::symlink_status(path)); }
+
+bool is_clusters_file(const fs::path& path) {
+  static const std::regex kNames(R"(hosts|key|rank\d+\.pid)");
+  return std::regex_match(path.filename().string(), kNames);
+}
+
+bool is_daemons_folder(const fs::path& path) {
+  static const std::regex kNames(R"(node\d+)");
+  return std::regex_match(path.filename().string(), kNames) && is_node_directory(path);
+}
+
+// The names in docs/disk-format.md, and those that a local cluster and a launcher add.
+bool is_daemons_file(const fs::path& path) {
+  static const std::regex kNames(
+      R"(_pset\..+|(log|archive)(\.damaged\.\d+)?|psetd\.log|)"
+      R"((client|admin|fence|supervisor)\.sock|(launcher\.)?pid(\.new)?)");
+  static const std::regex kScratchLinks(R"(launch-[[:alnum:]]{6})");
+  static const std::regex kUnprefixed(R"((launcher\.)?lock|job(\.brief)?|ended|tethers|contested|)"
+                                      R"(log\.owner|(log|archive|job|ended)\.new)");
+  const std::string name = path.filename();
+  if (std::regex_match(name, kScratchLinks)) return fs::is_symlink(path);
+  if (!std::regex_match(name, kUnprefixed)) return std::regex_match(name, kNames);
+  if (path.parent_path().filename() == "_pset.drafts") return true;
+  const std::optional<log_format::FileHeader> log = read_log_header(path.parent_path());
+  return log && log->version < kFirstFormatWithPrefixedNames;
+}
+
+struct Survey {
+  std::vector<fs::path> files;
+  std::vector<fs::path> folders;  // each after those that it holds
+  std::vector<fs::path> foreign;
+
+  explicit Survey(const fs::path& shelf) {
+    if (!is_folder(shelf)) {
+      if (fs::exists(fs::symlink_status(shelf))) foreign.push_back(shelf);
+      return;
+    }
+    for (const fs::path& path : fs::directory_iterator(shelf)) {
+      if (is_folder(path) && is_daemons_folder(path)) {
+        add_folder(path, path);
+      } else {
+        (is_clusters_file(path) && !is_folder(path) ? files : foreign).push_back(path);
+      }
+    }
+    folders.push_back(shelf);
+  }
+
+  // `folder` is a daemon's directory, `node`, or one of pset's below that.
+  void add_folder(const fs::path& folder, const fs::path& node) {
+    static const std::regex kFolders(
+        R"(_pset\.drafts|earlier(/([[:xdigit:]]{16}|unknown)(\.\d+)?)?)");
+    for (const fs::path& path : fs::directory_iterator(folder)) {
+      if (!is_folder(path)) {
+        (is_daemons_file(path) ? files : foreign).push_back(path);
+      } else if (std::regex_match(path.lexically_relative(node).string(), kFolders)) {
+        add_folder(path, node);
+      } else {
+        foreign.push_back(path);
+      }
+    }
+    folders.push_back(folder);
+  }
+};
+
+}  // namespace
+
+std::vector<fs::path> job_files(const fs::path& state) {
+  std::vector<fs::path> found;
+  for (const fs::path& path : fs::directory_iterator(state)) {
+    if (is_clusters_file(path) || is_daemons_folder(path)) found.push_back(path);
+  }
+  return found;
+}
+
+void require_only_a_job_in(const fs::path& shelf) {
+  const Survey survey(shelf);
+  if (survey.foreign.empty()) return;
+  throw Failure(PSET_BAD_ARGUMENT,
+                "{} is not pset's, and lies in an old job's folder that must go; move it away",
+                survey.foreign[0].string());
+}
+
+void remove_job_in(const fs::path& shelf) {
+  Survey survey(shelf);
+  // A daemon's messages go last, so that its folder is still known for one if we are killed.
+  std::partition(survey.files.begin(), survey.files.end(),
+                 [](const fs::path& file) { return file.filename() != kMessagesName; });
+  for (const fs::path& file : survey.files) fs::remove(file);
+  for (const fs::path& folder : survey.folders) ::rmdir(folder.c_str());
+}
+
+}  // namespace pset::cli
