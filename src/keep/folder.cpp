@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 
 #include "base/descriptor.hpp"
@@ -29,7 +30,8 @@ Result<Listing> list(const fs::path& folder) {
       return fail(PSET_BAD_ARGUMENT, "{} holds more than {} files", folder.string(), kMaxEntries);
     }
     listing.entries.push_back({path.lexically_relative(folder), facts.st_mode,
-                               S_ISREG(facts.st_mode) ? static_cast<uint64_t>(facts.st_size) : 0});
+                               S_ISREG(facts.st_mode) ? static_cast<uint64_t>(facts.st_size) : 0,
+                               facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec});
   }
   if (error) return fail(PSET_SYSTEM_ERROR, "cannot read {}: {}", folder.string(), error.message());
   std::ranges::sort(listing.entries, {}, &Listing::Entry::path);
@@ -73,6 +75,22 @@ Result<> write_piece(const Descriptor& file, std::string_view piece) {
   return {};
 }
 
+// Call it once the folder is full, since each new file changes the time of the folder that holds
+// it.
+Result<> restore_time(const fs::path& folder, const Listing::Entry& entry) {
+  const fs::path path = folder / entry.path;
+  const std::array<timespec, 2> times{
+      {{.tv_nsec = UTIME_OMIT}, {entry.seconds, entry.nanoseconds}}};
+  if (utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0) return {};
+  return fail_errno("set the time of " + path.string());
+}
+
+// Without the times, or a program that touched a file in `last` would have damaged that copy.
+uint64_t checksum_of(Listing listing) {
+  for (Listing::Entry& entry : listing.entries) entry.seconds = entry.nanoseconds = 0;
+  return hash_bytes(encode(listing));
+}
+
 }  // namespace
 
 bool Listing::Entry::valid() const {
@@ -110,10 +128,12 @@ Result<> move_files(const Listing& listing, const fs::path& from, const fs::path
       moved = fail_errno("seal " + (from / entry.path).string());
     }
   }
-  if (!moved) remove_folder(to);
   for (const Listing::Entry& entry : listing.entries) {
-    if (S_ISDIR(entry.mode)) remove_folder(from / entry.path);
+    if (!S_ISDIR(entry.mode)) continue;
+    if (moved) moved = restore_time(to, entry);
+    remove_folder(from / entry.path);
   }
+  if (!moved) remove_folder(to);
   return moved;
 }
 
@@ -121,7 +141,7 @@ Result<uint64_t> read_folder(const fs::path& folder, const Sink& sink) {
   const Result<Listing> listing = list(folder);
   if (!listing) return tl::unexpected(listing.error());
   std::string piece = encode(*listing);
-  uint64_t checksum = hash_bytes(piece);
+  uint64_t checksum = checksum_of(*listing);
   Result<> done = sink(piece);
   for (const Listing::Entry& entry : listing->entries) {
     if (entry.size == 0) continue;
@@ -141,25 +161,24 @@ Result<uint64_t> read_folder(const fs::path& folder, const Sink& sink) {
 }
 
 Result<uint64_t> write_folder(const fs::path& folder, const Source& source) {
-  uint64_t checksum = 0;
-  const auto next_piece = [&] {
-    Result<std::string_view> piece = source();
-    if (piece) checksum = hash_bytes(*piece, checksum);
-    return piece;
-  };
-  const Result<Listing> listing = next_piece().and_then(decode<Listing>);
+  const Result<Listing> listing = source().and_then(decode<Listing>);
   if (!listing) return tl::unexpected(listing.error());
+  uint64_t checksum = checksum_of(*listing);
   Result<> done =
       make_folder(folder).and_then([&] { return check_room(folder, listing->bytes()); });
   for (const Listing::Entry& entry : listing->entries) {
     const auto file = done.and_then([&] { return create(folder / entry.path, entry.mode); });
     if (!file) done = tl::unexpected(file.error());
     for (uint64_t taken = 0; taken < entry.size;) {
-      const Result<std::string_view> piece = next_piece();
+      const Result<std::string_view> piece = source();
       if (!piece) return tl::unexpected(piece.error());
+      checksum = hash_bytes(*piece, checksum);
       if (done) done = write_piece(*file, *piece);
       taken += piece->size();
     }
+  }
+  for (const Listing::Entry& entry : listing->entries) {
+    if (done) done = restore_time(folder, entry);
   }
   return done.map([&] { return checksum; });
 }

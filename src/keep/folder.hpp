@@ -1,5 +1,5 @@
 // A rank's files as a series of pieces: a listing, and then the files' bytes. Its checksum covers
-// them all, and is the same on every node.
+// all but their times, and is the same on every node.
 #pragma once
 
 #include <filesystem>
@@ -19,8 +19,11 @@ struct Listing {
     std::string path;  // within the folder
     uint32_t mode = 0;
     uint64_t size = 0;
+    // When it was last modified. A program may go by that to pick its newest restart file.
+    int64_t seconds = 0;
+    int64_t nanoseconds = 0;
     [[nodiscard]] bool valid() const;
-    PSET_FIELDS(path, mode, size)
+    PSET_FIELDS(path, mode, size, seconds, nanoseconds)
   };
   std::vector<Entry> entries;  // sorted, so a folder comes before what it holds
 

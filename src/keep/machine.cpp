@@ -16,8 +16,8 @@ std::string describe(const MemoryCheckpoint& checkpoint) {
                      checkpoint.id.number, checkpoint.why.empty() ? "" : ": ", checkpoint.why);
 }
 
-Machine::Machine(World world, Holdings holdings, uint64_t held_roles)
-    : world_(std::move(world)), holdings_(std::move(holdings)), held_roles_(held_roles) {
+Machine::Machine(World world, Holdings holdings, Roles held_roles)
+    : world_(std::move(world)), holdings_(std::move(holdings)), held_roles_(std::move(held_roles)) {
   for (const uint32_t rank : world_.ranks) ranks_[rank];
 }
 

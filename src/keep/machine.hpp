@@ -40,8 +40,7 @@ struct World {
   std::vector<uint32_t> ranks;  // of this node, rising
   Address address;
   std::string rack;
-  // The sum of a digest for each of those ranks, of its number and its part in the program.
-  uint64_t roles = 0;
+  Roles roles;  // of `ranks`
 };
 
 // From a child it is a report, and from the parent a verdict.
@@ -110,7 +109,7 @@ class Machine {
   static constexpr size_t kStreams = 4;     // of those at one time
 
   // `holdings` and `held_roles` are those of the node's last world.
-  Machine(World world, Holdings holdings, uint64_t held_roles = 0);
+  Machine(World world, Holdings holdings, Roles held_roles = {});
 
   // The first event: what the log says, as of this world's start or later.
   void recalled(std::optional<MemoryCheckpoint> last);
@@ -133,7 +132,7 @@ class Machine {
 
   [[nodiscard]] const World& world() const { return world_; }
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
-  [[nodiscard]] uint64_t held_roles() const { return held_roles_; }
+  [[nodiscard]] const Roles& held_roles() const { return held_roles_; }
   [[nodiscard]] std::optional<Checksum> checksum_of(const Part& part) const;
 
  private:
@@ -187,7 +186,7 @@ class Machine {
 
   World world_;
   Holdings holdings_;
-  uint64_t held_roles_;
+  Roles held_roles_;
   Phase phase_ = Phase::kRecalling;
   std::optional<MemoryCheckpoint> recalled_;
   size_t unverified_ = 0;

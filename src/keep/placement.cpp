@@ -29,7 +29,7 @@ std::string name_missing(const std::vector<bool>& found) {
 }
 
 void find_last(const std::vector<Inventory>& nodes, const std::vector<uint32_t>& ranks,
-               uint32_t size, Placement& placement) {
+               uint32_t size, const Roles& roles, Placement& placement) {
   std::optional<MemoryCheckpoint> last;
   for (const Inventory& node : nodes) {
     if (node.last && node.last->follows(last)) last = node.last;
@@ -40,10 +40,13 @@ void find_last(const std::vector<Inventory>& nodes, const std::vector<uint32_t>&
     placement.loss = fmt::format("the world's size has changed from {} to {}", last->ranks, size);
     return;
   }
+  const auto is_unchanged = [&](const Roles::value_type& role) {
+    return roles.contains(role.first) && roles.at(role.first) == role.second;
+  };
   std::vector<bool> found(size);
   for (const Inventory& node : nodes) {
     if (!node.last || node.last->id != last->id) continue;
-    if (!node.held.empty() && node.held_roles != placement.roles) {
+    if (!node.held.empty() && !std::ranges::all_of(node.held_roles, is_unchanged)) {
       placement.loss = "ranks of the world have changed their sets";
       return;
     }
@@ -61,11 +64,20 @@ void find_last(const std::vector<Inventory>& nodes, const std::vector<uint32_t>&
 Placement place(std::vector<Inventory> nodes, const std::vector<uint32_t>& ranks, uint32_t size) {
   Placement placement;
   std::ranges::sort(nodes, {}, first_rank);
-  for (const Inventory& node : nodes) placement.roles += node.roles;
-  find_last(nodes, ranks, size, placement);
+  Roles roles;
+  for (const Inventory& node : nodes) {
+    for (const auto& [role, sum] : node.roles) roles[role] += sum;
+  }
+  find_last(nodes, ranks, size, roles, placement);
+  const auto remember = [&](const Roles& some) {
+    for (const auto& [role, sum] : some) placement.roles[role] = roles[role];
+  };
 
   const size_t count = nodes.size();
   size_t self = position_of(ranks.front(), nodes);
+  remember(nodes[self].roles);
+  if (placement.last && placement.loss.empty() && !nodes[self].held.empty())
+    remember(nodes[self].held_roles);
   if (self > 0) placement.parent = nodes[(self - 1) / kFanout].address;
   for (size_t child = self * kFanout + 1; child <= (self + 1) * kFanout && child < count; ++child) {
     placement.children.push_back(nodes[child].address);
@@ -76,8 +88,9 @@ Placement place(std::vector<Inventory> nodes, const std::vector<uint32_t>& ranks
   std::ranges::stable_sort(nodes, {}, &Inventory::rack);
   self = position_of(ranks.front(), nodes);
   placement.buddy = nodes[(self + count / 2) % count].address;
-  for_each_number(nodes[(self + count - count / 2) % count].ranks,
-                  [&](uint32_t rank) { placement.guests.insert(rank); });
+  const Inventory& guest = nodes[(self + count - count / 2) % count];
+  remember(guest.roles);
+  for_each_number(guest.ranks, [&](uint32_t rank) { placement.guests.insert(rank); });
   return placement;
 }
 

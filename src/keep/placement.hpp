@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "directory/request.hpp"
+#include "keep/roles.hpp"
 
 namespace pset::keep {
 
@@ -21,8 +22,8 @@ struct Inventory {
   Runs ranks;                            // that it runs, rising
   std::optional<MemoryCheckpoint> last;  // as its daemon has it
   Runs held;                             // the ranks of `last` of which it has a sound copy
-  uint64_t roles = 0;                    // as World::roles
-  uint64_t held_roles = 0;               // Placement::roles of the world that left those copies
+  Roles roles;                           // of `ranks`
+  Roles held_roles;                      // Placement::roles of the world that left those copies
   [[nodiscard]] bool valid() const { return !ranks.empty(); }
   PSET_FIELDS(address, rack, ranks, last, held, roles, held_roles)
 };
@@ -37,7 +38,9 @@ struct Placement {
   std::optional<Address> buddy;
   std::set<uint32_t> guests;  // the ranks of the node whose buddy we are
 
-  uint64_t roles = 0;                    // the sum of all nodes'
+  // Summed over all nodes, but only the roles of ranks whose parts this node may hold. With all of
+  // them, every inventory would grow with the job.
+  Roles roles;
   std::optional<MemoryCheckpoint> last;  // to restore
   std::string loss;                      // why it can't be
   // For each of our ranks, the other nodes that have its part of `last`.

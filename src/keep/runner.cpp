@@ -72,7 +72,7 @@ Result<std::unique_ptr<Runner>> Runner::open(const Settings& settings, const fs:
   if (!listener) return tl::unexpected(listener.error());
   world.address = listener->address;
   Machine machine(std::move(world), before ? before->machine_.holdings() : Holdings(),
-                  before ? before->machine_.held_roles() : 0);
+                  before ? before->machine_.held_roles() : Roles());
   std::unique_ptr<Runner> self(
       new Runner(settings, root, std::move(*listener), std::move(machine)));
   if (!self->stop_ || !self->bell_) return fail_errno("make an event descriptor");

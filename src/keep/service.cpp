@@ -13,11 +13,14 @@ Service::Service(Settings settings, std::filesystem::path root)
 Service::~Service() = default;
 
 Result<> Service::begin(const SetName& set, uint32_t size, std::vector<uint32_t> ranks,
-                        uint64_t roles) {
+                        Roles roles) {
   end();
   version_ = set.version;
-  const World world{
-      .set = set, .size = size, .ranks = std::move(ranks), .rack = settings_.rack, .roles = roles};
+  const World world{.set = set,
+                    .size = size,
+                    .ranks = std::move(ranks),
+                    .rack = settings_.rack,
+                    .roles = std::move(roles)};
   return Runner::open(settings_, root_, world, runners_.empty() ? nullptr : runners_.back().get())
       .map([&](std::unique_ptr<Runner> runner) { runners_.push_back(std::move(runner)); });
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "directory/request.hpp"
+#include "keep/roles.hpp"
 #include "wire/handshake.hpp"
 
 namespace pset::keep {
@@ -40,9 +41,9 @@ class Service {
   ~Service();
 
   // The last world's ranks must be gone from this node, or have met on the new one. `ranks` are the
-  // node's in that, rising. `roles` is as in World.
+  // node's in that, rising, and `roles` theirs.
   [[nodiscard]] Result<> begin(const SetName& set, uint32_t size, std::vector<uint32_t> ranks,
-                               uint64_t roles);
+                               Roles roles);
   // Stops the world's copies at once.
   void end();
   void gathered(const std::vector<std::string_view>& parts);

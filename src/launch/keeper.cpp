@@ -7,18 +7,20 @@
 namespace pset::launch {
 namespace {
 
-// A world of the same size may have made an ocean's rank the atmosphere's. Sets that the layout
-// lacks don't count, since a program may publish those as it runs.
-uint64_t roles_in(const World& world, const Plan& plan) {
-  uint64_t sum = 0;
+// The MPI library reports a lost link in a set whose name begins so.
+constexpr std::string_view kLinkReport = "pset-lost.";
+
+// A world of the same size may have made an ocean's rank the atmosphere's.
+keep::Roles roles_in(const World& world) {
+  keep::Roles roles;
   for (const LocalRank& rank : world.local) {
-    uint64_t digest = hash_number(rank.program, hash_number(rank.rank));
+    const uint64_t digest = hash_number(rank.rank);
+    roles[hash_number(rank.program)] += digest;
     for (const std::string& set : rank.sets) {
-      if (std::ranges::count(plan.layout_sets, set) > 0) digest = hash_bytes(set, digest);
+      if (!set.starts_with(kLinkReport)) roles[hash_bytes(set)] += digest;
     }
-    sum += digest;
   }
-  return sum;
+  return roles;
 }
 
 }  // namespace
@@ -42,7 +44,7 @@ Result<> Keeper::begin(const World& world) {
   }
   std::vector<uint32_t> ranks(world.local.size());
   std::ranges::transform(world.local, ranks.begin(), &LocalRank::rank);
-  return service_.begin(world.set, world.size(), std::move(ranks), roles_in(world, plan_));
+  return service_.begin(world.set, world.size(), std::move(ranks), roles_in(world));
 }
 
 void Keeper::watch(Poller& poller) {

@@ -141,6 +141,16 @@ def test_no_rank_gets_files_once_a_rank_has_become_another_components(start_job)
     job.await_log("ranks of the world have changed their sets")
 
 
+def test_no_rank_gets_files_once_a_component_that_the_layout_lacks_has_other_ranks(start_job):
+    job = start_job()
+    job.cluster.json("publish", "create", "ice", "ocean/0-1", "create", "waves", "ocean/2-3")
+    job.crash()
+    job.commit(10)
+    job.cluster.json("publish", "remove", "ice", "ocean/1", "add", "waves", "ocean/1")
+    assert job.crash() == 6 * [("none/none", "")]
+    job.await_log("ranks of the world have changed their sets")
+
+
 def test_a_damaged_copy_is_replaced_by_the_other_and_two_are_given_to_nobody(start_job):
     job = start_job()
     job.commit(10)

@@ -59,6 +59,26 @@ TEST_F(Folders, ArriveWithTheSameFilesAndChecksum) {
   EXPECT_TRUE(fs::is_directory(to_ / "deep/empty") && fs::exists(to_ / "nothing"));
 }
 
+TEST_F(Folders, KeepTheTimesOfFilesAndFoldersThroughASealAndACopy) {
+  const fs::path next = scratch_.path() / "next";
+  fs::rename(from_, next);
+  std::map<std::string, fs::file_time_type> times;
+  for (const char* name : {"deep", "deep/empty", "deep/a b", "nothing"}) {
+    const auto time = fs::last_write_time(next / name) - std::chrono::hours(times.size() + 1);
+    fs::last_write_time(next / name, times[name] = time);
+  }
+  must(move_files(must(list_finished(next, large_.size())), next, from_));
+  must(send(std::nullopt));
+  for (const auto& [name, time] : times)
+    EXPECT_TRUE(fs::last_write_time(to_ / name) == time) << name;
+}
+
+TEST_F(Folders, AreNotDamagedByANewTimeAlone) {
+  const Checksum sealed = checksum_of(from_);
+  fs::last_write_time(from_ / "nothing", fs::last_write_time(from_) + std::chrono::hours(1));
+  EXPECT_EQ(must(send(sealed)), sealed);
+}
+
 TEST_F(Folders, ThatHaveChangedSinceTheirSealAreRefused) {
   const Checksum sealed = checksum_of(from_);
   large_[kPieceBytes] = 'y';
