@@ -14,7 +14,7 @@ Only its parent is told, and that is the user's wrapper.
 | Option | Outcome |
 | --- | --- |
 | Read the wrapper's status | What we had. `./model; echo done` hides a kill, and Intel Fortran's 151 passes for SIGURG |
-| A pidfd's exit information | Needs a far newer kernel than 4.18, so it would be a second path. Not built |
+| A pidfd's exit information | Needs a far newer kernel than 4.18, so it is a second path. Added later, for a wrapper without the library |
 | ptrace | Shuts out debuggers. Not built |
 | The wrapper's `wait` reports each bad status | **Chosen.** Exact, immediate, and on any kernel, so `pidfd_open` went too |
 | The program reports `exit` | **Chosen too,** for `system()` and for wrappers without the library. A death with no word from either is a crash by an unknown signal |

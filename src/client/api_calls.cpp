@@ -1,4 +1,5 @@
 // The C API's calls that can wait, each in its blocking and its start-and-poll form.
+#include "client/exit_report.hpp"
 #include "client/handles.hpp"
 #include "client/keeper.hpp"
 #include "client/options.hpp"
@@ -116,6 +117,7 @@ pset_status attach(const pset_options* options, pset_process** process, Join joi
     *process = nullptr;
     Result<ResolvedOptions> resolved = resolve_options(options);
     if (!resolved) return tl::unexpected(resolved.error());
+    report_exit_to_supervisor();
     return link_to(resolved->directory).map([&](std::shared_ptr<DaemonLink>&& link) {
       auto fresh = std::make_unique<pset_process>(
           pset_process{LinkHandle(link), std::make_shared<Member>()});

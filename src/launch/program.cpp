@@ -1,9 +1,17 @@
 #include "launch/program.hpp"
 
+#include "base/pidfd.hpp"
 #include "launch/proc_files.hpp"
 
 namespace pset::launch {
 namespace {
+
+// The launcher may hear of an exit late, after another has heard of a failure that it caused. The
+// bounds are for a program whose clock is faked.
+Time time_of(const Report& report, Time now) {
+  constexpr Duration kLongestWay = std::chrono::seconds(1);
+  return std::clamp(std::chrono::time_point_cast<Duration>(report.sent), now - kLongestWay, now);
+}
 
 bool has_failed(const std::optional<RankProgram::Death>& death) {
   return death && death->exit && death->exit->status != 0;
@@ -22,10 +30,11 @@ void RankProgram::hear(pid_t sender, const Report& report, Time now) {
     if (called_) look(now);
     if (called_ && (runs() || has_failed(death_))) return;
     called_ = true;
-    living_ = {{sender, {}}};
+    living_.clear();
+    living_[sender] = {};
     loading_.clear();
   } else if (report.kind == Report::Kind::kExits && living_.contains(sender)) {
-    living_[sender].foretold = {Exit::from_wait(sender, report.value), now};
+    living_[sender].foretold = {Exit::from_wait(sender, report.value), time_of(report, now)};
   } else if (report.kind == Report::Kind::kExecs && !called_) {
     living_.erase(sender);
     loading_.erase(sender);
@@ -45,6 +54,10 @@ void RankProgram::hear(pid_t sender, const Report& report, Time now) {
   }
 }
 
+void RankProgram::watch(pid_t pid) {
+  if (living_.contains(pid)) living_[pid].pidfd = open_pidfd(pid);
+}
+
 void RankProgram::note_reaped(const Exit& exit, Time now) {
   if (loading_.erase(exit.pid) > 0) death_ = {exit, now};
   if (living_.contains(exit.pid)) note_death(exit.pid, exit, now);
@@ -55,8 +68,9 @@ std::map<pid_t, ProcessState> RankProgram::look(Time now) {
   for (const pid_t pid : processes()) {
     Process& process = living_[pid];
     const ProcessState state = state_of(pid);
-    if (state.dying && state.wait_status != 0 && !process.foretold) {
-      process.foretold = {Exit::from_wait(pid, state.wait_status), now};
+    if (state.dying && !process.foretold) {
+      const int status = wait_status_of(process.pidfd).value_or(state.wait_status);
+      if (status != 0) process.foretold = {Exit::from_wait(pid, status), now};
     }
     // Its parent reports only after it has reaped, so the first look may come between the two.
     if (state.dead && (process.foretold || std::exchange(process.missed, true))) {

@@ -23,6 +23,8 @@ class RankProgram {
   };
 
   void hear(pid_t sender, const Report& report, Time now);
+  // For a program behind a wrapper, which may not report its death. Linux does since 6.15.
+  void watch(pid_t pid);
   // Of any process; it may be another rank's.
   void note_reaped(const Exit& exit, Time now);
   // Finds the deaths that nobody reports. Take in all reports between two calls.
@@ -43,6 +45,7 @@ class RankProgram {
   struct Process {
     std::optional<Death> foretold;
     bool missed = false;  // at the last look
+    Descriptor pidfd;
   };
 
   void note_death(pid_t pid, const std::optional<Exit>& exit, Time now);

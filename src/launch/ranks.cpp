@@ -278,6 +278,7 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report) {
   if (report.kind == Report::Kind::kLoadsMpi && report.value == static_cast<int>(Linkage::kStatic))
     rank.has_static_mpi = true;
   rank.program.hear(sender, report, current_time());
+  if (report.kind == Report::Kind::kCallsInit && sender != rank.pid) rank.program.watch(sender);
   rank.warnings.hear(sender, report);
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
-#include "launch/preload/report.hpp"
+#include "local/rank_report.hpp"
 
 namespace pset::launch {
 

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "launch/preload/report.hpp"
+#include "local/rank_report.hpp"
 
 namespace pset::launch {
 

@@ -58,7 +58,9 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     processes_[sender] = {report.value, ++starts_, true};
   } else if (report.kind == kExecs) {
     processes_[sender].tells_exit = false;
-  } else if (report.kind == kExits) {
+  } else if (report.kind == kCallsExit && report.value == 0) {
+    processes_[sender].foretold.reset();  // it can still die in a handler that writes its results
+  } else if (report.kind == kExits || report.kind == kCallsExit) {
     processes_[sender].foretold = launch::Exit::from_wait(sender, report.value);
   } else if (report.kind == kReaped) {
     processes_[report.child].reaped = launch::Exit::from_wait(report.child, report.value);

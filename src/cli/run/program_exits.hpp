@@ -3,7 +3,7 @@
 //
 // Behind a static wrapper, pidfds tell it since Linux 6.15: ours while the daemon is down, and the
 // daemon's for a program that is gone before we hear of it. Failing those, the library in the
-// program itself tells of any exit but a kill.
+// program itself tells of its exit, and libpset of a failure that is given to exit().
 #pragma once
 
 #include <map>

@@ -10,6 +10,7 @@ foreach(library pset-preload pset-exits)
   # It goes into other people's programs, so it brings no runtime along.
   target_compile_options(${library} PRIVATE -fno-sanitize=all -fno-threadsafe-statics -fno-exceptions)
   target_link_options(${library} PRIVATE -fno-sanitize=all -Wl,--as-needed)
+  target_include_directories(${library} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${library} PRIVATE ${CMAKE_DL_LIBS})
 endforeach()
 

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 
@@ -33,7 +32,6 @@ const Launcher& launcher() {
   return kFound;
 }
 
-// A socket for each report, since a program may close any descriptor that we would keep.
 bool tell(Report::Kind kind, int value, int child) {
   if (launcher().setting[0] == '\0') return false;
   const bool for_warden = kind == Report::Kind::kLeadsGroup;
@@ -41,17 +39,7 @@ bool tell(Report::Kind kind, int value, int child) {
       for_warden ? launch::wardens_address(launcher().address) : launcher().address;
   if (kind != Report::Kind::kReaped && kind != Report::Kind::kLoadsMpi && !for_warden)
     teller = ::getpid();
-  const int error = errno;
-  const Report report{kind, value, child, launcher().position};
-  const int socket = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  ssize_t sent = 0;
-  do {
-    sent = ::sendto(socket, &report, sizeof report, MSG_NOSIGNAL,
-                    reinterpret_cast<const sockaddr*>(&address), sizeof(sockaddr_un));
-  } while (sent < 0 && errno == EINTR);
-  ::close(socket);
-  errno = error;
-  return sent > 0;
+  return launch::send_report(address, {kind, value, child, launcher().position});
 }
 
 void retract_reports() {

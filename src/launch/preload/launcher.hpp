@@ -3,7 +3,7 @@
 
 #include <dlfcn.h>
 
-#include "report.hpp"
+#include "local/rank_report.hpp"
 
 namespace pset::mend {
 

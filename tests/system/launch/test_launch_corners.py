@@ -6,7 +6,7 @@ import sys
 
 import pytest
 from harness import BIN, PATIENCE_S
-from test_job_status import without_pidfds
+from task_job import needs_pidfd_status, without_pidfds
 from test_launch_program import SOURCE, WHOLE, each_wrapper, only, start, static_model  # noqa: F401
 
 ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
@@ -33,12 +33,23 @@ def test_a_static_mpi_that_never_calls_fails_the_job_however_briefly_it_runs(sta
     assert world.status() == 1 and "world of size 1" in world.errors.read_text()
 
 
+def killed_after_finalize_behind_a_static_wrapper(model):
+    return f"""exec env -u LD_PRELOAD sh -c '
+        LD_PRELOAD=$0 {model} {WHOLE} !raise=9 say=result$PSET_WORLD_RANK; :' "$LD_PRELOAD" """
+
+
+@needs_pidfd_status
+@only("mpich")
+def test_a_kill_after_finalize_is_seen_behind_a_static_wrapper(start, model):  # noqa: F811
+    world = start(killed_after_finalize_behind_a_static_wrapper(model))
+    assert world.status() == 0 and "result1" in world.output.read_text()
+
+
 @pytest.mark.xfail(reason="only the wrapper learns the status")
 @only("mpich")
 def test_a_kill_after_finalize_is_seen_behind_a_static_wrapper_without_pidfds(
         start, model):  # noqa: F811
-    world = without_pidfds(start, script=f"""exec env -u LD_PRELOAD sh -c '
-        LD_PRELOAD=$0 {model} {WHOLE} !raise=9 say=result$PSET_WORLD_RANK; :' "$LD_PRELOAD" """)
+    world = without_pidfds(start, script=killed_after_finalize_behind_a_static_wrapper(model))
     assert world.status() != 0 or "result1" in world.output.read_text()
 
 

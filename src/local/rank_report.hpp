@@ -1,14 +1,19 @@
-// What the preloaded library tells the launcher from inside a rank's processes, one datagram each.
+// What a rank's processes tell their launcher or their task's supervisor, one datagram each. All
+// but kCallsExit come from the preloaded library.
 #pragma once
 
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
+#include <chrono>
 #include <csignal>
 #include <cstdint>
 #include <cstring>
+#include <ctime>
 
 namespace pset::launch {
 
@@ -35,13 +40,15 @@ struct Report {
     kAwaitsSignal,    // likewise; it takes that without a handler, as by sigwait()
     kExecs,           // so what it has said of itself no longer holds
     kReapedUnnamed,   // `value` is the status of a child whose id it does not know
-    kStarted          // only to a task's supervisor; `value` is the sender's parent
+    kStarted,         // only to a task's supervisor; `value` is the sender's parent
+    kCallsExit        // as kExits, but from libpset, and before other exit handlers have run
   };
 
   Kind kind = Kind::kLinkedToMpi;
   int32_t value = 0;
   int32_t child = 0;
   uint32_t position = 0;  // of the sender's rank, among the node's
+  std::chrono::steady_clock::time_point sent;
 };
 
 // It is abstract, so nobody's cleaning of a folder removes it.
@@ -55,6 +62,25 @@ struct Report {
 [[nodiscard]] inline sockaddr_un wardens_address(sockaddr_un address) {
   address.sun_path[sizeof address.sun_path - 1] = 'w';
   return address;
+}
+
+// A socket for each report, since a program may close any descriptor that we would keep. False if
+// nobody listens. It keeps errno, and is safe in a signal handler and after vfork.
+inline bool send_report(const sockaddr_un& address, Report report) {
+  const int error = errno;
+  timespec now{};
+  ::clock_gettime(CLOCK_MONOTONIC, &now);  // the preloaded library has no C++ runtime
+  report.sent = decltype(report.sent)(std::chrono::seconds(now.tv_sec) +
+                                      std::chrono::nanoseconds(now.tv_nsec));
+  const int socket = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  ssize_t sent = 0;
+  do {
+    sent = ::sendto(socket, &report, sizeof report, MSG_NOSIGNAL,
+                    reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  } while (sent < 0 && errno == EINTR);
+  ::close(socket);
+  errno = error;
+  return sent > 0;
 }
 
 }  // namespace pset::launch

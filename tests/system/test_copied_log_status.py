@@ -1,0 +1,46 @@
+"""A copy of a log passes for a whole job's only if it is whole."""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import Cluster, eventually, run_pset
+from task_job import LAYOUT
+
+
+@pytest.mark.parametrize("copied", ["log", "node", "cluster"])
+def test_no_cut_of_a_copied_log_passes_for_a_whole_job(job, copied):
+    for rank in 0, 1, 2:
+        job.ranks[rank].kill()
+    eventually(lambda: job.status()["processes"] == 5)
+    job.pset("down")
+    copy = job.folder / "copy"
+    if copied == "log":
+        copy.mkdir(0o700)
+        (copy / "log").touch()
+    else:
+        shutil.copytree(job.dir if copied == "cluster" else job.node(0), copy, symlinks=True,
+                        ignore=shutil.ignore_patterns("*.sock"))
+    records = len((job.node(0) / "log").read_bytes().rstrip(b"\xa5"))
+    for size in range(records // 30, records, records // 30):
+        for cut in copy.glob("**/log"):
+            shutil.copy(job.node(0) / "log", cut)
+            os.truncate(cut, size)
+        log = run_pset("log", "--dir", copy)
+        if "ended with status" not in log.stdout:
+            report = run_pset("report", "--json", "--dir", copy, "-o", job.folder / "page")
+            assert log.returncode and report.returncode and '"whole":true' not in report.stdout
+
+
+def test_a_whole_copy_of_an_unfinished_log_from_memory_is_sound(tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        cluster = Cluster(Path(folder))
+        try:
+            cluster.up(1, LAYOUT).kill_daemon(0)
+            shutil.copy(cluster.node(0) / "log", tmp_path)
+        finally:
+            cluster.close()
+    log = run_pset("log", "--dir", tmp_path)
+    assert (log.returncode, log.stderr) == (0, "")
