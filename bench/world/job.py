@@ -127,7 +127,7 @@ class Job:
         return struck
 
     def await_world(self) -> list[Record]:
-        return self._records.await_world(self.shape.nodes * self.shape.slots, self._check_running)
+        return self._records.await_world(self.shape.nodes * self.shape.slots, self._check_awaited)
 
     def accept(self, world: list[Record]) -> None:
         """Raises unless that is a right successor of the last world."""
@@ -160,9 +160,17 @@ class Job:
     def story(self) -> str:
         """The commonest lines of output, and the end of the log."""
         said = collections.Counter((self._folder / "output").read_text().splitlines())
-        log = self._run("log", "--dir", self._dir(min(self.launchers, default=0))).splitlines()
+        log = subprocess.run(
+            [self._pset, "log", "--dir", self._dir(min(self.launchers, default=0))], text=True,
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout.splitlines()
         return "\n".join([*(f"{count} x {line}" for line, count in said.most_common(10)),
                           *(line[:200] for line in log[-20:])])
+
+    def _check_awaited(self) -> None:
+        self._check_running()
+        awaited = self.world[0].world + 1 if self.world else 0
+        if (self._folder / "output").read_text().count("pset: restarting") > awaited:
+            raise Wrong(f"world {awaited} has been replaced without a fault")
 
     def _check_running(self) -> None:
         for process in [*self.launchers.values(), *self._phantoms]:

@@ -1,6 +1,7 @@
 """What ranks tell of their start. record.h writes it."""
 
 import struct
+import sys
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Callable, NamedTuple
 
 FORMAT = struct.Struct("8q")
 PATIENCE_S = 300
+NEWS_INTERVAL_S = 15
 
 
 class Wrong(Exception):
@@ -36,6 +38,7 @@ class Records:
         """Those of the next world in which so many ranks have started, by rank. `check` raises if
         there will be none."""
         deadline = time.monotonic() + PATIENCE_S
+        told = time.monotonic()
         while time.monotonic() < deadline:
             time.sleep(0.1)
             check()
@@ -49,5 +52,12 @@ class Records:
             for world, records in self._worlds.items():
                 if len(records) >= ranks:
                     return sorted(self._worlds.pop(world))
+            if time.monotonic() - told >= NEWS_INTERVAL_S:
+                told = time.monotonic()
+                print(time.strftime("%X"), self._describe(), file=sys.stderr)
+        raise Wrong(f"no world was whole after {PATIENCE_S} s; {self._describe()}")
+
+    def _describe(self) -> str:
         counts = {world: len(records) for world, records in self._worlds.items()}
-        raise Wrong(f"no world was whole after {PATIENCE_S} s; ranks by world: {counts}")
+        tasks = Path("/proc/loadavg").read_text().split()[3]
+        return f"ranks by world: {counts}; runnable tasks: {tasks}"

@@ -14,7 +14,7 @@ from records import Wrong
 
 CLONE_NEWNET = 0x40000000
 PATIENCE_S = 60
-FORMAT = struct.Struct("4q")
+FORMAT = struct.Struct("6q")
 RULES = """table ip faults {
   set cut { type ipv4_addr . ipv4_addr; flags timeout; }
   set lossy { type ipv4_addr; flags timeout; }
@@ -37,6 +37,8 @@ class Ticks(NamedTuple):
     first_ns: int
     last_ns: int
     stops: int
+    stopped_ns: int
+    continued_ns: int
 
 
 def enter_own_network() -> None:
@@ -61,7 +63,8 @@ def stopped(pids: Sequence[int]) -> Iterator[None]:
 class TickingJob(Job):
     """One rank on each node. It moves this process into a network of its own."""
 
-    def __init__(self, programs: Path, shape: Shape, settings: Sequence[str]) -> None:
+    def __init__(self, programs: Path, shape: Shape, settings: Sequence[str],
+                 options: Sequence[str] = ()) -> None:
         enter_own_network()
         nft(RULES)
         super().__init__(programs, shape, settings)
@@ -71,7 +74,7 @@ class TickingJob(Job):
         self._ticks = self._folder / "ticks"
         self._ticks.mkdir()
         os.environ["BENCH_TICKS"] = str(self._ticks)
-        self.launch(BIN / "bench-ticker")
+        self.launch(BIN / "bench-ticker", options)
         self.await_that("the first world", lambda: len(self.ticks(0)) == shape.nodes)
 
     def ticks(self, world: int) -> list[Ticks]:

@@ -7,3 +7,4 @@
 - **Test.** `AnOutageRestartsOnlyAWorldWithConnections`, `AFailureJustAfterAnOutageIsExcusedButNotForEver`. They use events that
   are new, so they were not seen to fail; the tester's script was.
 - **Cost.** An outage of over 2.4 s costs the work since the last checkpoint, where established connections used to ride it out.
+- **Later.** That restart and its test [were taken out](starved-node-restarts-the-world.md).

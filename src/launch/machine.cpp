@@ -29,12 +29,12 @@ std::string cause_of(const Met& met, bool same_shape) {
 std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   const Duration gap = clocks.now - std::exchange(clocks_, clocks).now;
   const bool slept = gap > policy_.longest_nap();
-  if (slept) lost_touch_ = false;
   if (slept && phase_ == Phase::kRunning) stop_ranks();
   if (!slept) in_phase_ += gap;
   if (!slept && has_ranks() && !has_lease()) unleased_for_ += gap;
   // Before the event, which the ranks' stop may explain.
   if (released_ && clocks_.now - kBriefStop >= leased_until_) lose_touch();
+  if (phase_ == Phase::kStopped && clocks_.now - kLongStop >= leased_until_) lost_touch_ = true;
   std::visit([&](auto& alternative) { on(alternative); }, event);
   return std::exchange(effects_, {});
 }
@@ -69,6 +69,7 @@ void Machine::on(Met& met) {
   spent_.clear();
   uses_network_ = false;
   lost_files_ = false;
+  lost_touch_ = false;
   doubtful_until_ = {};
   started_ = clocks_.now;
   if (world_.restarts > 0 && is_spokesman()) {
@@ -191,13 +192,6 @@ void Machine::release_ranks() {
   effects_.emplace_back(ReleaseRanks{early});
 }
 
-// Connections that were being made have failed by now, and an MPI library may wait for ever on one.
-void Machine::on(Isolated /*isolated*/) {
-  if (phase_ != Phase::kStopped || !lost_touch_ || !uses_network_ || exit_status_) return;
-  note({Kind::kOutOfTouch});
-  kill_ranks();
-}
-
 void Machine::on(const JobEnded& ended) {
   job_over_ = true;
   if (!exit_status_ && policy_.tells_end && is_spokesman() &&
@@ -267,9 +261,8 @@ void Machine::note(Ending ending, Duration ago) {
   ending.wall_time = clocks_.wall_time - ago;
   if (lost_files_ && ending.is_failure()) ending.kind = Kind::kServerLost;
   const Time then = std::max(clocks_.now - ago, Time());
-  // Whatever happens while a node's ranks are stopped, or just after an outage, may have happened
-  // because of that.
-  if (phase_ == Phase::kStopped || then < doubtful_until_ ||
+  // Whatever happens in an outage, or just after it, may have happened because of that.
+  if ((phase_ == Phase::kStopped && lost_touch_) || then < doubtful_until_ ||
       (uses_network_ && then < unsettled_until_)) {
     if (!excused_ && (ending.is_failure() || ending.is_crash())) excused_ = ending;
     ending.kind = Kind::kOutOfTouch;

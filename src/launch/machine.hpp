@@ -5,6 +5,9 @@
 // runs on any member. If it also has the old world's shape, every launcher is still alive, and a
 // failure can't have been caused by a lost node. No timer takes part in that judgement. Ranks of
 // slots that are not at the meeting stop when their lease ends, and the next ranks wait for that.
+//
+// A stop alone ends no world, however long it lasts. If an outage has broken a connection, a rank
+// reports that or fails.
 #pragma once
 
 #include <map>
@@ -79,9 +82,6 @@ struct Checked {
 // The answer to Confirm: a majority says that the version is still the latest.
 struct Confirmed {};
 
-// Another answer: the daemon runs, and has looked for a majority in vain.
-struct Isolated {};
-
 struct JobEnded {
   int status = 0;
   std::string message;
@@ -107,7 +107,7 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
 using Event =
     std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked, Confirmed,
-                 Isolated, JobEnded, Unfit, Signalled, Tick, FilesRemoved, CheckpointKept>;
+                 JobEnded, Unfit, Signalled, Tick, FilesRemoved, CheckpointKept>;
 
 // ---- Effects ----
 
@@ -190,6 +190,10 @@ class Machine {
   // is no outage, and excuses no failure, unless it lasts this long.
   static constexpr Duration kBriefStop = std::chrono::milliseconds(500);
 
+  // A sleep of the launcher breaks no connection, so it is no outage until the ranks have been
+  // stopped for this long, and their peers may have given up on them.
+  static constexpr Duration kLongStop = std::chrono::seconds(5);
+
   explicit Machine(const Policy& policy)
       : policy_(policy),
         crashes_(policy.max_crashes),
@@ -227,7 +231,6 @@ class Machine {
   void on(RanksGone gone);
   void on(Checked checked);
   void on(Confirmed);
-  void on(Isolated);
   void on(const JobEnded& ended);
   void on(const Unfit& unfit);
   void on(Signalled signalled);
@@ -271,7 +274,7 @@ class Machine {
   bool uses_network_ = false;       // its ranks have MPI connections to other nodes
   bool lost_files_ = false;         // in /dev/shm
   bool kept_ = false;               // a checkpoint in memory, since the last meeting
-  bool lost_touch_ = false;         // that, and no pause of ours, is why they were last stopped
+  bool lost_touch_ = false;         // their present stop is an outage
   Time doubtful_until_;             // the aftermath of that
   Time unsettled_until_;            // that of Flapped, in whichever world
   std::optional<Time> held_until_;  // no rank of an earlier world runs after this

@@ -54,7 +54,6 @@ void Membership::serve_observer(Time now) {
     });
     confirming_ = status != PSET_OK;
     if (!confirming_) follow(*latest.view);
-    if (status == PSET_NO_QUORUM) events_.emplace_back(Isolated{});
     if (!confirming_ && is_current(*latest.view)) {
       events_.emplace_back(Confirmed{});
     }

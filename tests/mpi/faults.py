@@ -152,6 +152,19 @@ def flap(job, command, dice):
         raise Failed("a loss of carrier within the ride-through restarted the world")
 
 
+def outage(job, command, dice):
+    """The whole network fails for some seconds, while ranks may be making their connections."""
+    job.start(command(STEP_MS // 4), WORKING_NODES + 2, late_rank=0)
+    job.locate(0)
+    job.release_late_rank()
+    time.sleep(dice.uniform(0, 1.2) ** 2)
+    for node in job.nodes:
+        node.cut()
+    time.sleep(dice.uniform(1, 8))
+    for node in job.nodes:
+        node.heal()
+
+
 def storm(job, command, dice):
     """Six faults of mixed kinds, which don't wait for the job to recover."""
     def replace_node():
@@ -178,4 +191,5 @@ def storm(job, command, dice):
 
 
 FAULTS = {fault.__name__: fault for fault in
-          [kill, freeze, silent, coordinator, rack, sleep, init, drain, dry, cut, storm, flap]}
+          [kill, freeze, silent, coordinator, rack, sleep, init, drain, dry, cut, storm, flap,
+           outage]}

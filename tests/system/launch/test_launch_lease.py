@@ -12,7 +12,7 @@ import time
 import pytest
 from harness import BIN, PATIENCE_S, eventually, is_running, is_stopped, stat_fields
 from test_launch import PMI_BARRIER, PMI_INIT
-from test_launch_pauses import QUIET_RANK, filter_packets, send
+from test_launch_pauses import QUIET_RANK, check_it_goes_on, filter_packets, send
 from test_shortage import ran_in_own_network
 
 # A program behind a shell, which notes its world and the time for two minutes at most.
@@ -59,6 +59,19 @@ def test_ranks_stop_in_time_whichever_of_psets_processes_fail(start_world, stopp
     send(map(pids.get, killed.split()), signal.SIGKILL)
     declare_dead(world)
     check_worlds_are_apart(world)
+
+
+def test_an_mpi_world_goes_on_after_most_daemons_have_stalled(start_world):
+    world = start_world(program=["bash", "-c", f"{PMI_INIT}; {PMI_BARRIER}; {QUIET_RANK}"])
+    ranks = [rank["pid"] for rank in world.ranks()]
+    world.cluster.json("hold")
+    stalled = [world.cluster.daemon_pid(node) for node in (0, 1)]
+    send(stalled, signal.SIGSTOP)
+    eventually(lambda: all(map(is_stopped, ranks)))
+    for _ in range(2):  # by then the third daemon has refused its launcher too
+        assert world.cluster.pset("get", "coupled", node=2).returncode != 0
+    send(stalled, signal.SIGCONT)
+    check_it_goes_on(world, ranks)
 
 
 def test_a_launcher_that_stalls_just_before_its_lease_ends_gains_no_time(start_world):
