@@ -101,9 +101,11 @@ class Job:
 
     def logged_ns(self) -> dict[str, float]:
         """When the log's last entry of each kind was made."""
-        entries = map(json.loads, self._ask("log", "--all").splitlines())
         return {entry["kind"]: datetime.datetime.fromisoformat(entry["time"]).timestamp() * 1e9
-                for entry in entries}
+                for entry in self._entries()}
+
+    def elections(self) -> int:
+        return sum(entry["kind"] == "election" for entry in self._entries())
 
     def kill_a_rank(self) -> int:
         struck = time.time_ns()
@@ -165,6 +167,9 @@ class Job:
             stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout.splitlines()
         return "\n".join([*(f"{count} x {line}" for line, count in said.most_common(10)),
                           *(line[:200] for line in log[-20:])])
+
+    def _entries(self) -> list[Any]:
+        return list(map(json.loads, self._ask("log", "--all").splitlines()))
 
     def _check_awaited(self) -> None:
         self._check_running()

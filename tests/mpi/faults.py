@@ -52,7 +52,12 @@ def kill(job, command, dice):
 def freeze(job, command, dice):
     """A rank stops for good."""
     get_going(job, command, dice)
-    survive(job, lambda: signal_a_rank(job, dice, signal.SIGSTOP))
+
+    def keep_stopped():  # a lease that lapses and returns continues every rank
+        node, pid = job.locate(dice.randrange(RANKS))
+        eventually(lambda: state_of(pid) == "Z" or node.signal_all(signal.SIGSTOP, [pid]),
+                   "the frozen rank goes")
+    survive(job, keep_stopped)
 
 
 def silent(job, command, dice):
