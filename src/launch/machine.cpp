@@ -163,7 +163,8 @@ void Machine::on(Checked checked) {
     note({checked.renewed ? Kind::kSuperseded : Kind::kOvertaken});
     return kill_ranks();
   }
-  if (checked.state == PSET_STATE_OUT_OF_TOUCH) lose_touch();
+  // Peers extend a lease through a slow election, which would otherwise stop every rank.
+  if (checked.state == PSET_STATE_OUT_OF_TOUCH && !has_lease()) lose_touch();
 }
 
 void Machine::on(Confirmed /*confirmed*/) {

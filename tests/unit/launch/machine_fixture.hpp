@@ -91,6 +91,15 @@ class MachineTest : public testing::Test {
     return run_for(100ms);
   }
 
+  // The lease is back at once, so only a majority's word is missing afterwards.
+  std::string lose_touch() {
+    leased_until_ = clocks_.now;
+    EXPECT_EQ(tick(), "");
+    const std::string words = step(Checked{PSET_STATE_OUT_OF_TOUCH});
+    leased_until_.reset();
+    return words + tick();
+  }
+
   // The launcher does not run until its ranks' lease has been over for that time.
   void oversleep(Duration time) {
     leased_until_ = clocks_.now + 500ms;

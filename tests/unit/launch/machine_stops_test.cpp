@@ -4,12 +4,18 @@
 namespace pset::launch {
 namespace {
 
+TEST_F(MachineTest, RanksRunOnThroughASlowElectionWhileTheyHaveALease) {
+  begin();
+  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "");
+  EXPECT_FALSE(machine_.holds_up_ranks());
+}
+
 TEST_F(MachineTest, StoppedRanksGoOnOnlyOnAMajoritysWord) {
   begin();
-  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
+  EXPECT_EQ(lose_touch(), "STOP confirm");
   EXPECT_EQ(step(Checked{PSET_STATE_UNCHANGED}) + run_for(100s), "");
   EXPECT_EQ(step(Confirmed{}), "CONT");
-  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
+  EXPECT_EQ(lose_touch(), "STOP confirm");
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");
   EXPECT_EQ(step(Confirmed{}), "");
   EXPECT_EQ(step(RanksGone{}), "arrive");
@@ -133,7 +139,7 @@ TEST_F(MachineTest, AFailureJustAfterAnOutageIsExcusedButNotForEver) {
   begin();
   const auto fail_after = [&](Duration time) {
     step(MpiBegan{});
-    step(Checked{PSET_STATE_OUT_OF_TOUCH});
+    lose_touch();
     EXPECT_EQ(step(Confirmed{}), "CONT");
     run_for(time);
     end_with(RankFailed{Kind::kAborted, 2, 14});
@@ -194,7 +200,7 @@ TEST_F(MachineTest, RanksUseTheirGraceOnlyWhileInTouch) {
   leased_until_.reset();
   EXPECT_EQ(tick(), "");
   EXPECT_EQ(step(Confirmed{}), "CONT");
-  EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "STOP confirm");
+  EXPECT_EQ(lose_touch(), "STOP confirm");
   EXPECT_EQ(step(Confirmed{}), "CONT");
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "");
   EXPECT_EQ(lose_lease(), "STOP confirm");
