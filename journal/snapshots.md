@@ -89,7 +89,7 @@ their contacts and requests, and their crashes are forgotten once those can bar 
 
 ## Results
 
-[Limits](../docs/limits.md#what-age-costs) has the figures. The month has not been finished at its full size of 100 nodes, 250 losses and 5,000,000 meetings, which needs a
+[What age costs](figures-of-the-parts.md#what-age-costs) has the figures. The month has not been finished at its full size of 100 nodes, 250 losses and 5,000,000 meetings, which needs a
 quiet machine for ten minutes or more. On 100 nodes, two minutes of it (12 losses and 120,000 meetings) took the median restart from 7 to 13 ms, the repair from 20 to 29 ms
 and the memory from 0.4 to 1.5 MiB, on a busy machine.
 
