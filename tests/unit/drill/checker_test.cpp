@@ -114,6 +114,16 @@ TEST_F(Checker, RejectsALateRefusal) {
   EXPECT_THAT(broken(), ElementsAre("minority_refuses"));
 }
 
+TEST_F(Checker, ExcusesALateRefusalOnlyByTheTimeThatItsCallerHadNoCore) {
+  fault(FaultKind::kCut, {1, 2}, 10, 18);
+  Call& call = latest(1, 0, 13, 2.8);
+  call.status = PSET_NO_QUORUM;
+  call.starved = std::chrono::milliseconds(810);
+  EXPECT_THAT(broken(), IsEmpty());
+  last(Op::kLatest, 1).starved = std::chrono::milliseconds(790);
+  EXPECT_THAT(broken(), ElementsAre("minority_refuses"));
+}
+
 TEST_F(Checker, RejectsAProcessThatStaysBehindAfterAHeal) {
   fault(FaultKind::kCut, {4}, 4, 15);
   publish({Kind::kCreate, kScratch, 0, 0, 0, {2}}, PSET_UNKNOWN, 0, 4);

@@ -56,11 +56,13 @@ void check_minority(const Evidence& evidence, const Call& call, Findings& findin
     findings.add("minority_refuses", "slot {}'s {} at {} succeeded in a minority", call.slot, what,
                  evidence.when(call.begin));
   }
-  const Nanos due = call.begin + kRefusalLimit;
+  const Nanos due = call.begin + kRefusalLimit + call.starved;
   if (call.end > due && minority.covers(call.begin - skew, due + skew) &&
       !evidence.timeline.slot(call.slot).frozen.touches(call.begin - skew, call.end + skew)) {
-    findings.add("minority_refuses", "slot {}'s {} at {} in a minority took {:.3f} s", call.slot,
-                 what, evidence.when(call.begin), to_seconds(call.end - call.begin));
+    findings.add("minority_refuses",
+                 "slot {}'s {} at {} in a minority took {:.3f} s, and lacked a core for {:.3f} s",
+                 call.slot, what, evidence.when(call.begin), to_seconds(call.end - call.begin),
+                 to_seconds(call.starved));
   }
 }
 

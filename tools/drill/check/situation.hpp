@@ -9,8 +9,6 @@ namespace pset::drill {
 
 // Promise 4: every connected process has caught up by then.
 constexpr Nanos kCatchUpLimit = std::chrono::seconds(10);
-// Promise 5: a minority has refused by then.
-constexpr Nanos kRefusalLimit = std::chrono::seconds(2);
 
 class Situation {
  public:

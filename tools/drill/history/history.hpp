@@ -13,6 +13,10 @@
 namespace pset::drill {
 
 constexpr Nanos kForever = Nanos::max() / 2;  // leaves room to add to it
+// Promise 5: a minority's refusal is ready by the first, so a caller that runs has it by the
+// second.
+constexpr Nanos kRefusalReady = std::chrono::milliseconds(1500);
+constexpr Nanos kRefusalLimit = std::chrono::seconds(2);
 
 struct Job {
   std::string name;
@@ -78,6 +82,8 @@ struct Call {
   uint64_t stamp = 0;
   int64_t given = 0;
   int64_t value = 0;
+  // If it took over kRefusalLimit: for how long after kRefusalReady the caller got no core.
+  Nanos starved{};
 
   [[nodiscard]] bool ok() const { return status == PSET_OK; }
   [[nodiscard]] bool is_meeting() const { return op == Op::kMeet || op == Op::kRebuild; }
@@ -85,7 +91,7 @@ struct Call {
   // One past its last slot.
   [[nodiscard]] uint32_t slot_end() const { return slot + count; }
   PSET_FIELDS(op, status, slot, count, begin, end, epoch, tag, set, meeting, version, stamp, given,
-              value)
+              value, starved)
 };
 
 // An OS process has read a version's members. The first on its machine to get this digest lists

@@ -23,7 +23,7 @@ size_t framed_size(size_t size) { return sizeof(Frame) + (size + 7) / 8 * 8; }
 bool continues(const Call& before, const Call& call) {
   const auto outcome = [](const Call& one) {
     return std::tie(one.op, one.status, one.epoch, one.tag, one.set, one.meeting, one.version,
-                    one.stamp, one.given);
+                    one.stamp, one.given, one.starved);
   };
   const int64_t step = call.op == Op::kAttach && call.ok() ? before.count : 0;
   return call.slot == before.slot + before.count && outcome(before) == outcome(call) &&

@@ -46,7 +46,7 @@ PSET_NAMES(Job, "job", "name", "seed", "cluster", "all_nodes", "sets", "groups",
            "launched", "daemons_up", "start", "end", "nodes_run", "hosts_run", "ready", "machines",
            "unrecorded", "missed");
 PSET_NAMES(Call, "call", "op", "status", "slot", "count", "begin", "end", "epoch", "tag", "set",
-           "meeting", "version", "stamp", "given", "value");
+           "meeting", "version", "stamp", "given", "value", "starved");
 PSET_NAMES(SetSeen, "set", "slot", "set", "version", "epoch", "digest", "listed", "members");
 PSET_NAMES(ViewSeen, "view", "slot", "epoch", "digest", "versions");
 PSET_NAMES(Proposal, "proposal", "id", "time", "epoch", "occurrence", "edits");

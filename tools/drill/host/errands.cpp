@@ -91,6 +91,8 @@ void Errands::at(Nanos time, std::function<void()> work) { timers_.emplace(time,
 
 void Errands::finish(Errand& errand, Outcome& outcome) {
   Call& call = outcome.call;
+  if (call.end > call.begin + kRefusalLimit)
+    call.starved = starvation_.since(call.begin + kRefusalReady, now());
   if (call.op == Op::kLatest) {
     if (outcome.view)
       call.version = pset_view_version(outcome.view.get(), stage_.name_of(call.set));
@@ -129,5 +131,13 @@ void Errands::run_due(Nanos time) {
 }
 
 Nanos Errands::deadline() const { return timers_.empty() ? kForever : timers_.begin()->first; }
+
+Nanos Errands::next_refusal(Nanos time) const {
+  const auto ready = [](const Errand& errand) {
+    return errand.pending.call().begin + kRefusalReady;
+  };
+  const auto next = std::ranges::upper_bound(errands_, time, {}, ready);
+  return next == errands_.end() ? kForever : ready(*next);
+}
 
 }  // namespace pset::drill

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "host/actor.hpp"
+#include "host/starvation.hpp"
 
 namespace pset::drill {
 
@@ -13,7 +14,7 @@ class Errands {
   // Given the finished call, after it is recorded and the actor has taken its view.
   using Then = std::function<void(const Call&)>;
 
-  explicit Errands(const Stage& stage) : stage_(stage) {}
+  Errands(const Stage& stage, Starvation& starvation) : stage_(stage), starvation_(starvation) {}
 
   // The record notes which version of `set` the view has.
   void latest(Actor& actor, uint32_t set, uint64_t tag = 0, Then then = {});
@@ -27,6 +28,8 @@ class Errands {
   bool collect();
   void run_due(Nanos time);
   [[nodiscard]] Nanos deadline() const;
+  // When the refusal of an open call should next be ready, after `time`.
+  [[nodiscard]] Nanos next_refusal(Nanos time) const;
 
  private:
   struct Errand {
@@ -49,7 +52,8 @@ class Errands {
   void finish(Errand& errand, Outcome& outcome);
 
   const Stage& stage_;
-  std::vector<Errand> errands_;
+  Starvation& starvation_;
+  std::vector<Errand> errands_;  // in the order in which they began
   std::multimap<Nanos, std::function<void()>> timers_;
   uint64_t storm_answers_ = 0;
 };

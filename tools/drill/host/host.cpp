@@ -30,7 +30,8 @@ Host::Host(const HostConfig& config)
       witness_(is_witness(board_.script().job, config.slots)),
       reader_(board_, journal_, config.slots.front(), witness_),
       stage_{board_, journal_, reader_, config.daemon_folder, config.role},
-      errands_(stage_),
+      starvation_(now(), main_thread_run_delay),
+      errands_(stage_, starvation_),
       traffic_(stage_, actors_, errands_,
                Random(stage_.job().seed)
                    .stream(config.journal.filename().string(), config.slots.front())),
@@ -97,11 +98,24 @@ void Host::sleep() {
   }
   pollfd waits[] = {{doorbell_, POLLIN, 0},
                     {process != nullptr ? pset_descriptor(process) : -1, POLLIN, 0}};
-  const timespec left = time_until(deadline);
-  ppoll(waits, std::size(waits), deadline == kForever ? nullptr : &left, nullptr);
+  poll_until(deadline, waits);
   if (waits[1].revents != 0) pset_acknowledge(process);
   // Frozen just after the poll, a host has missed the ring that came with its waking.
   if (waits[0].revents != 0 || board_.slot(actors_.front().slot()).woken) answer_doorbell();
+}
+
+// The alarm at a refusal's time only measures whether the machine lets this thread run. It does not
+// end the wait, or it would hide a library that fails to wake its caller.
+void Host::poll_until(Nanos deadline, std::span<pollfd> waits) {
+  for (Nanos time = now();;) {
+    const Nanos alarm = std::max(time, std::min(deadline, errands_.next_refusal(time)));
+    const timespec left = time_until(alarm);
+    const int ready =
+        ppoll(waits.data(), waits.size(), alarm == kForever ? nullptr : &left, nullptr);
+    time = now();
+    starvation_.note_wake(time, std::max(time - alarm, Nanos{}));
+    if (ready != 0 || time >= deadline) return;
+  }
 }
 
 void Host::answer_doorbell() {

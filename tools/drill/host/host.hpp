@@ -2,6 +2,10 @@
 // the library, the drill or a timer wakes it. It is part of every time that the drill measures.
 #pragma once
 
+#include <poll.h>
+
+#include <span>
+
 #include "host/traffic.hpp"
 
 namespace pset::drill {
@@ -25,6 +29,7 @@ class Host {
   bool for_all(bool (Actor::*step)());
   void pass_gate();
   void sleep();
+  void poll_until(Nanos deadline, std::span<pollfd> waits);
   void answer_doorbell();
   void obey(const Order& order);
   void read_views();
@@ -39,6 +44,7 @@ class Host {
   Reader reader_;
   Stage stage_;
   std::deque<Actor> actors_;
+  Starvation starvation_;
   Errands errands_;
   Traffic traffic_;
   int doorbell_;
