@@ -240,6 +240,12 @@ def test_a_strike_lands_inside_a_round_or_meeting(drill, during):
     assert kill["time"] < min(ends)
 
 
+def test_a_strike_waits_for_a_meeting_that_begins_after_the_scenarios_end(drill):
+    drill.play(1, event(0.5, "kill_process", nodes=[9], during="rebuild"),
+               event(1, "power_off", nodes=[3]))
+    assert {strike["do"] for strike in drill.records("strike")} == {"power_off", "kill_process"}
+
+
 def test_a_second_strike_on_the_coordinator_in_one_round_waits_for_the_next(drill):
     kill = event(0.5, "kill_daemon", which="coordinator", during="agreement")
     drill.play(5, LOAD, kill, kill)

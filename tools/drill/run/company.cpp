@@ -8,7 +8,6 @@ namespace pset::drill {
 namespace {
 
 constexpr Nanos kProgressEvery = std::chrono::seconds(5);
-constexpr Nanos kLastRoundMargin = std::chrono::milliseconds(100);
 
 Script make_script(const Plan& plan) {
   const Scenario& scenario = plan.scenario;
@@ -115,9 +114,13 @@ void Company::play_events(Casting& casting, Nanos from) {
   report_time((from / kProgressEvery + 1) * kProgressEvery);
   agenda.run_until(job.start + plan.scenario.duration);
   board.shared().load_stopped = true;
-  agenda.run_until([&] { return !director_.is_striking(); }, kForever);
-  // An event at the very end may set off the round that another waits for.
-  agenda.run_until(now() + kLastRoundMargin);
+  // The last strike may set off the round that another event waits for, and on a busy machine its
+  // repair may take all the time that the promises allow.
+  const auto is_over = [&] {
+    const bool may_come = last_strike() != job.start && now() < last_strike() + kSettleLimit;
+    return !director_.is_striking() && !(director_.is_waiting() && may_come);
+  };
+  agenda.run_until(is_over, kForever);
   director_.end();
 }
 

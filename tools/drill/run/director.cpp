@@ -47,6 +47,11 @@ void Director::begin(Casting& casting, Nanos start, Nanos from) {
   }
 }
 
+bool Director::is_waiting() const {
+  return !without_coordinator_.empty() ||
+         std::ranges::any_of(at_gate_, [](const auto& gate) { return !gate.second.empty(); });
+}
+
 void Director::end() {
   ended_ = true;
   for (const auto& [during, waiting] : at_gate_) {

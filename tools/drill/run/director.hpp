@@ -36,6 +36,8 @@ class Director {
   // Whether victims of an `over_s` window are still to be hit, an event waits for its turn, or a
   // `for_s` that is planned to end within the scenario has not.
   [[nodiscard]] bool is_striking() const { return strikes_to_come_ > 0; }
+  // Whether an occurrence waits for a round, a meeting or a coordinator.
+  [[nodiscard]] bool is_waiting() const;
 
  private:
   using Targets = std::vector<uint32_t>;
