@@ -7,4 +7,4 @@
 - **Fix.** A daemon with an empty log passes for alive only while a program is connected to it, since the excuse is for their sake. The tester's member now goes after 8 to 9 s.
 - **Tests.** `test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up`, which failed before, and `SlowLinks.ADeadProcessDoesNotWaitForTheSnapshot`.
 - **Still open** if another program is connected, which `test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags` shows. The daemon can't name the dead before it has the log, and evicting its whole node would take the living too.
-  By the code, a laggard whose first snapshot has come within the process timeout keeps its dead as well.
+  A laggard whose first snapshot had come in time [kept its dead as well](laggard-keeps-its-dead.md).

@@ -88,6 +88,7 @@ void Desk::closed(ConnectionId connection) {
 
 void Desk::before_flush(Time now) {
   residents_.flush(now);
+  if (connections_.empty()) residents_.report_missing(now);
   requests_.flush(now, replies_);
   meetings_.flush(now, residents_.live());
   node_.await_processes(!connections_.empty() || residents_.awaits_any());

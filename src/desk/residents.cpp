@@ -38,6 +38,10 @@ void Residents::release(ConnectionId from, ProcessId process) {
 // on through a hold, and through a time without a majority.
 void Residents::hung(Time now, ConnectionId from, ProcessId process) {
   if (!owns(from, process) || watch_ - excused_at_ < node_.settings().process_timeout) return;
+  report_hang(now, process);
+}
+
+void Residents::report_hang(Time now, ProcessId process) {
   if (std::exchange(residents_.at(process).hung_in, node_.spell()) == node_.spell()) return;
   node_.report(now, {process, Cause::kFrozen});
 }
@@ -100,6 +104,17 @@ void Residents::confirm(Ticket ticket) {
     if (resident.owner != ConnectionId() || resident.overdue == Ticket()) continue;
     if (resident.overdue <= ticket) report(process, Cause::kCrashed);
     awaits_answer_ |= resident.overdue > ticket;
+  }
+}
+
+// A daemon that never catches up gets no such answer, and would keep its dead for good. So after a
+// second timeout it calls them frozen, which the coordinator ignores during a hold.
+void Residents::report_missing(Time now) {
+  if (!awaits_answer_) return;
+  for (const auto& [process, resident] : residents_) {
+    const bool missing = resident.overdue != Ticket() && !reports_.contains(process);
+    if (missing && watch_ - resident.heard >= 2 * node_.settings().process_timeout)
+      report_hang(now, process);
   }
 }
 

@@ -60,6 +60,8 @@ class Residents {
 
   // Silence is judged whenever the daemon is awake. Beats at their usual pace precede the deadline.
   void flush(Time now);
+  // While no process is connected, not even one whose claim is still to be read.
+  void report_missing(Time now);
   [[nodiscard]] Time deadline() const;
   // Whether some live process has yet to come back to this daemon, and is not known to be dead.
   [[nodiscard]] bool awaits_any() const;
@@ -95,6 +97,7 @@ class Residents {
   [[nodiscard]] bool is_deserted(Time now) const;
   void judge_silence(Time now);
   void report(ProcessId process, Cause cause);
+  void report_hang(Time now, ProcessId process);
   void see_die(ProcessId process, ConnectionId connection);
   [[nodiscard]] bool owns(ConnectionId connection, ProcessId process) const;
 

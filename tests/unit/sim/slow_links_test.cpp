@@ -96,6 +96,27 @@ TEST(SlowLinks, ADeadProcessDoesNotWaitForTheSnapshot) {
   restart_behind_a_slow_snapshot(true, false);
 }
 
+TEST(SlowLinks, AProcessThatNeverComesBackDoesNotWaitForTheRestOfTheLog) {
+  Stage stage({.nodes = 3}, ocean_of(3));
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  const Machine home = stage.leaves().at(0);
+  stage.run_for(2s);
+  const size_t records = stage.daemon(home).disk().records();
+  for (int number = 0; number < 600; ++number) {
+    ASSERT_EQ(stage.publish(*ranks[home], create(fmt::format("s{:040}", number))).status, PSET_OK);
+  }
+  stage.run_for(2s);
+  stage.population.excuse_all();
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(2000);
+  stage.kill_daemon(home);
+  ranks[home]->program().pause();  // without its tether, a dead one looks the same
+  stage.daemon(home).disk().roll_back(records);
+  stage.daemon(home).start();
+  stage.run_for(13s);
+  ASSERT_FALSE(stage.daemon(home).status().good_standing);
+  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(home + 1)));
+}
+
 TEST(SlowLinks, AHoldKeepsASleeperWhoseDaemonHasYetToFetchIt) {
   Stage stage({.nodes = 3}, ocean_of(3));
   const std::vector<Process*> ranks = stage.attach_ranks(3);
