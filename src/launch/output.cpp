@@ -21,6 +21,8 @@ namespace {
 constexpr std::chrono::milliseconds kLongestDelay{200};
 // A read this large is part of one long write, and not a progress mark.
 constexpr ssize_t kBulkBytes = 1024;
+// Such output is cut wherever the terminal is full, and a busy host may stall its writer there.
+constexpr std::chrono::seconds kLongestDelayAfterBulk{3};
 constexpr size_t kLongestLineBytes = size_t{1} << 20;
 constexpr int kReadsToEmpty = 256;  // a terminal gives 4 KiB in each
 
@@ -154,8 +156,10 @@ bool Output::take_in(Channel& channel) {
   const ssize_t count = read(channel.source.get(), buffer.data(), buffer.size());
   if (count <= 0) return count < 0 && errno == EAGAIN;
   const std::string_view bytes(buffer.data(), count);
-  if (channel.buffered.empty() || count >= kBulkBytes || bytes.find('\n') != std::string::npos) {
-    channel.waited = {};
+  if (count >= kBulkBytes) {
+    channel.waited = kLongestDelay - kLongestDelayAfterBulk;
+  } else if (channel.buffered.empty() || bytes.find('\n') != std::string::npos) {
+    channel.waited = std::min(channel.waited, Duration());
   }
   channel.buffered += bytes;
   if (!channel.is_own) bytes_read_ += count;

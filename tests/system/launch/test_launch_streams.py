@@ -242,6 +242,19 @@ def test_progress_marks_show_while_they_keep_coming(start_world):
     world.finish()
 
 
+def test_a_stall_amid_a_flood_of_output_splits_no_line(start_world):
+    # Rank 1's line comes while rank 0 stands still in the middle of its own.
+    world = start_world("--nodes", 1, layout=ONE_RANK.replace('"0"', '"0-1"'), script="""
+        if [ $PSET_WORLD_RANK = 0 ]; then
+          printf %04000d 0; sleep 0.3; touch stalled
+          until grep -q between output; do sleep 0.01; done; echo
+        else
+          until [ -e stalled ]; do sleep 0.01; done; echo between
+        fi""")
+    assert world.status() == 0
+    assert world.output.read_text().splitlines() == ["between", 4000 * "0"]
+
+
 def test_a_rank_may_enlarge_its_input_pipe(start_world):
     reader = ("import fcntl, sys; fcntl.fcntl(0, fcntl.F_SETPIPE_SZ, 1 << 16)\n"
               "print(sum(map(int, sys.stdin)))")
