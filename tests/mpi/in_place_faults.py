@@ -5,13 +5,14 @@ import os
 import signal
 import time
 
+import freezer
 from launched_job import eventually, state_of
 
 
 def signal_a_rank(job, dice, number):
     victim = dice.choice(job.holders)
     job.struck = time.monotonic()
-    os.kill(victim.pid, number)
+    freezer.send(victim.pid, number, lasting=True)
     return [victim.node], 1
 
 

@@ -76,6 +76,10 @@ class Job:
         eventually(lambda: self.status(node).get("good_standing"))
         assert self.status(node)["job"] == self.id
 
+    def await_latest(self, node):
+        """Until it has all that is committed. Its status and its names for nodes may lag."""
+        eventually(lambda: self.pset(node, "ls").returncode == 0)
+
     def kill(self, *nodes):
         for node in nodes:
             self.daemons[node].kill()

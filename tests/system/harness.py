@@ -74,6 +74,15 @@ def is_stopped(pid):
         return False
 
 
+def is_idle(pid):
+    """None of its threads runs or waits for a core, so it has dealt with all that woke it."""
+    try:
+        threads = os.listdir(f"/proc/{pid}/task")
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return all(stat_fields(f"{pid}/task/{thread}")[:1] not in (["R"], ["D"]) for thread in threads)
+
+
 def has_exited(pid):
     """Its program is over, though the kernel may still be tearing the process down."""
     fields = stat_fields(pid)

@@ -25,6 +25,8 @@ def force_a_copy(job, source, target):
     recovery = job.start_pset(source, "recover", "--accept-losing-commits")
     eventually(lambda: job.status(target).get("job") == job.id)
     recovery.kill()
+    # The status shows the job before the disk has its first entry, whose layout names this set.
+    eventually(lambda: b"coupled" in (job.dir(target) / "log").read_bytes())
 
 
 @pytest.mark.parametrize("still_running", [False, True])

@@ -9,15 +9,16 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, ROOT, eventually
-from test_drill import JOB, LOAD, event
+from test_drill import DRILL, JOB, LOAD, event
 
+SOON_NS = 6_500_000_000  # less than the 10 s in which a job must catch up
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="loop devices need root")
 
 
 class Rehearsal:
     def __init__(self, folder):
-        self.scenario, self.report, self.log = (
-            folder / name for name in ("scenario.toml", "report.json", "log"))
+        self.scenario, self.report, self.log, self.records = (
+            folder / name for name in ("scenario.toml", "report.json", "log", "history.jsonl"))
         self.process = None
 
     def start(self, duration_s, text, *options, under=()):
@@ -32,10 +33,25 @@ class Rehearsal:
         assert self.process.wait(180) == code, self.log.read_text()
         return json.loads(self.report.read_text()) if self.report.exists() else None
 
+    def folders(self):
+        return set(map(Path, re.findall(r"/dev/shm/pset-rehearsal\.\w+", self.log.read_text())))
+
+    def history(self):
+        """The records of a run that has failed. The job's comes first."""
+        folder, = self.folders()
+        subprocess.run([DRILL, "merge", *folder.glob("*.part"), "--history", self.records])
+        return list(map(json.loads, self.records.read_text().splitlines()))
+
+    def judge(self, records, code):
+        self.records.write_text("".join(json.dumps(record) + "\n" for record in records))
+        check = subprocess.run([DRILL, "check", self.records, "--report", self.report])
+        assert check.returncode == code
+        return json.loads(self.report.read_text())
+
     def close(self):
         self.process.terminate()
         self.process.wait(60)
-        for folder in set(re.findall(r"/dev/shm/pset-rehearsal\.\w+", self.log.read_text())):
+        for folder in self.folders():
             shutil.rmtree(folder, ignore_errors=True)
 
 
@@ -74,8 +90,14 @@ def test_the_same_power_cut_breaks_a_promise_when_syncs_do_nothing(rehearsal):
 
 @needs_root
 def test_lost_logs_fail_a_run_that_ends_soon_after_the_power_is_back(rehearsal):
-    rehearsal.start(12, LOAD, "--power-cut", "7-8", under=["eatmydata"])
-    assert {"catch_up", "no_reuse"} & set(rehearsal.finish(1)["violation_counts"])
+    """The run's record is cut short by the machines' return, which a busy host delays."""
+    rehearsal.start(18, LOAD, "--power-cut", "7-8", under=["eatmydata"])
+    rehearsal.finish(1)
+    job, *records = rehearsal.history()
+    back = max(each["time"] for each in records if each["record"] == "strike")
+    job["end"] = min(job["end"], back + SOON_NS)
+    short = [job, *(each for each in records if each.get("end", 0) <= job["end"])]
+    assert {"catch_up", "no_reuse"} & set(rehearsal.judge(short, 1)["violation_counts"])
 
 
 @needs_root

@@ -124,10 +124,12 @@ def test_status_names_no_coordinator_that_has_no_seat(trio):
 def test_a_retired_hosts_name_is_refused_once_another_has_its_address(trio):
     trio.start(4, "--name", "first")
     trio.await_standing(4)
+    trio.await_latest(1)
     assert trio.pset(1, "retire", "first").returncode == 0
     assert trio.daemons[4].wait(PATIENCE_S) == 1
     shutil.rmtree(trio.dir(4))
     trio.start(4, "--name", "second")
     trio.await_standing(4)
+    trio.await_latest(1)
     refused = trio.pset(1, "retire", "first")
     assert refused.returncode == 2 and "(second) has its address now" in refused.stderr

@@ -1,5 +1,6 @@
 """A launched program runs once, and its job ends with its true status."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -8,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, PATIENCE_S, eventually, run_pset, stat_fields
+from harness import BIN, PATIENCE_S, eventually, is_idle, run_pset, stat_fields
 from zombies import slow_to_go
 
 PMI_INIT = "echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -r _ <&$PMI_FD"
@@ -134,10 +135,19 @@ def test_no_world_starts_while_a_silent_nodes_ranks_run(start_world, shell_rank)
 
 @pytest.mark.parametrize("probe", ["open-mpi-4", "open-mpi-5"], indirect=True)
 def test_a_programs_abort_comes_before_a_later_exit(start_world, probe):
-    # Rank 0's wrapper fails 0.1 s after rank 5 has said that it aborts.
     world = start_world(script=f"""
+        echo $$ >pid$PSET_WORLD_RANK
         [ $PSET_WORLD_RANK = 0 ] || exec {probe} . 5 abort 42
-        {probe} . & until grep -q MPI_ABORT errors; do sleep 0.01; done; sleep 0.1; exit 1""")
+        {probe} . & until [ -e go ]; do sleep 0.01; done; exit 1""")
+    # Open MPI says so before it aborts. The abort has arrived once all on its way are idle.
+    eventually(lambda: "MPI_ABORT" in world.errors.read_text() or world.run.poll() is not None)
+    time.sleep(0.08)
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the job is over already
+        launcher = world.launcher_pid(2)
+        helpers = Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split()
+        way = [int((world.cluster.folder / "pid5").read_text()), *helpers, launcher]
+        eventually(lambda: all(map(is_idle, 2 * way)))
+    (world.cluster.folder / "go").touch()
     assert world.status() == 42
 
 

@@ -60,7 +60,7 @@ def test_no_creation_hangs_after_a_death_in_the_one_before(job):
 def test_senders_of_long_messages_get_away_from_a_frozen_receiver(job, expected):
     job.launch(STEPS)
     job.await_lines("saved step")
-    job.send(0, signal.SIGSTOP)  # the ocean's other ranks send it their fields
+    job.send(0, signal.SIGSTOP, lasting=True)  # the ocean's other ranks send it their fields
     job.await_lines(" in coupled@2 ", len(mpi_job.ROLES))
     job.send(0, signal.SIGCONT)
     assert job.verdict([0]) == expected

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from harness import BIN, ROOT, eventually
@@ -148,11 +149,15 @@ def test_a_member_that_fails_during_connection_setup(launch, tmp_path, expected,
 
 
 def test_the_speaker_dies_between_the_result_and_the_end(launch, tmp_path, expected):
-    job = launch(LAYOUT, *tidewater(tmp_path, step_ms=2), spares=5, nodes=5)
+    library = tmp_path / "halt_after_result.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library,
+                    Path(__file__).with_name("halt_after_result.c")], check=True)
+    in_rank_0 = f'[ $PSET_RANK = 0 ] && export LD_PRELOAD="$LD_PRELOAD {library}"; exec "$0" "$@"'
+    job = launch(LAYOUT, "sh", "-c", in_rank_0, *tidewater(tmp_path, step_ms=2), spares=5, nodes=5)
     job.await_line("runs from step 0")
+    job.await_line("tidewater: checksum")
     job.ask("hold")
     job.send(int((job.state / "node0" / "pid").read_text()), signal.SIGSTOP)
-    job.await_line("tidewater: checksum")
     job.kill_node(0)
     job.ask("release")
     job.await_line("runs from step 400")
