@@ -117,3 +117,91 @@ pset-sim --seeds 1-30000 --nodes 9 --faults "cut briefly" "lie to probes" "lose 
 ```
 
 [Performance](../docs/performance.md#the-trees-depth) has the results of `pset-sim --growth`.
+
+## A restart beside `srun` and `mpiexec`
+
+`bench/restart/run`, as root, silences one of four busy nodes in the [test cluster](../docs/cluster.md#tests). It times
+the way from the verdict on that node until the last rank of the new world has left its first
+`MPI_Allreduce`. In turn with that, it starts the same program afresh in an allocation that is already
+there. These are medians of 5, in ms, with Debian's MPICH 4.0 and Open MPI 4.1 on one machine of 32 AMD
+EPYC cores. Other work kept its load between 40 and 85, so compare the columns with each other.
+
+| Library | Ranks | pset | Until `main` | In `MPI_Init` | `srun` | `srun`, same variables | `mpiexec` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| MPICH | 16 | 83 | 36 | 48 | 678 | 206 | 640 |
+| MPICH | 64 | 656 | 139 | 461 | 2,850 | 1,196 | 2,496 |
+| Open MPI | 16 | 125 | 63 | 56 | 934 | 581 | 1,302 |
+| Open MPI | 64 | 334 | 131 | 122 | 1,003 | 726 | 2,891 |
+
+They leave out the 1.75 s or less for which a new world [waits after a node's loss](../docs/launch.md#faults-and-failures): add that to
+the columns "pset" and "Until `main`". The time until `main` is pset's, with the loading of the program; `MPI_Init` includes pset's fences.
+Much of the lead over `srun` comes from [variables](../docs/launch.md) with which the launcher shortens
+`MPI_Init`, and which `srun` can be given too. A node with a GPU or an RDMA device gets fewer of them,
+or none.
+
+## Looking up hosts
+
+A daemon takes 1.3 s to look up 2,550 hosts in an `/etc/hosts` of 5,100 lines.
+
+## Commands
+
+Wall time of each whole command, on a live job of 40,800 processes. One run each, on one 32-core
+machine that other work shared, with the daemons on memory disks.
+
+| Command | 2,550 daemons, 3 sets | 60 daemons, 1,003 sets, 100,000 versions |
+| --- | --- | --- |
+| `status` | 43 ms | 18 ms |
+| `ls` | 77 ms | 20 ms |
+| `get coupled` (40,000 ranks) | 68 ms | 18 ms |
+| `get coupled --long` | 291 ms | 153 ms |
+| `publish replace ocean 5 spare` | 108 ms | 16 ms |
+| `drain 7` | 80 ms | 16 ms |
+| `log` | 52 ms | 425 ms |
+| `log ocean` | 44 ms | 101 ms |
+| `diff ocean@1` | 48 ms | 92 ms |
+| `report` | 71 ms | 117 ms |
+| `up` | 4 s and 16 s, in two runs | 86 ms |
+| `down` | 2.6 s | 1.6 s |
+
+## Checkpoints in memory
+
+`tests/mpi/keep-times --jobs 2`: 8 ranks of 32 MiB on pretend nodes with links of 1 Gbit/s, all on 3 cores of a busy 2.8 GHz Xeon.
+
+| | Median | Worst | Samples |
+| --- | --- | --- | --- |
+| A seal | 1.3 ms | 27 ms | 160 |
+| A copy, as a share of the link's rate | 90% | 77% | 6 |
+| A fetch | 95% | 94% | 2 |
+| From a rank's death to the next world, when idle | 81 ms | 112 ms | 6 |
+| The same during a copy | 79 ms | 117 ms | 6 |
+| A node's `/dev/shm`, MPI's files included, in checkpoints | 4.13 | 4.13 | 6 |
+
+`tests/mpi/fault-share --rounds 2`: in three minutes' work with a fault every 45 s, faults and checkpoints took 7 to 9% of the run with `--keep`,
+and 7% with the MPI library too. With a simulated disk that takes 1 s for a checkpoint, they took 17 to 23%.
+
+`tests/mpi/keep-trials MPICC` checks every word through faults in each phase; its `--help` lists them. 500 faults gave no wrong
+word and no needless loss: 250 on MPICH 4.0, 80 on Open MPI 4.1 and 170 on Open MPI 5. Copies need a core: beside seven such jobs, one reached 26% of the link.
+
+## PMIx's maps at 40,000 ranks
+
+These are for one node's 16 ranks in a world of 40,000, without other nodes' addresses; one run each.
+
+| Ranks' library | Maps | Describing the world, and then `MPI_Init` | Server | Each rank | `/dev/shm` |
+| --- | --- | --- | --- | --- | --- |
+| Open MPI 5.0, named directly | no | 0.003 s, 0.10 s | 12 MB | 17 MB | 2 MB |
+| Open MPI 5.0, behind a script | yes | 0.25 s, 1.2 s | 114 MB | 89 MB | 1 MB |
+| Open MPI 4.1 | yes | 0.24 s, 1.2 s | 228 MB | 20 MB | 14 MB |
+
+## The drill's long runs
+
+The files in `scenarios/long/` have 102 nodes and 1,632 processes.
+These figures are from 4 shared cores of an AMD EPYC, with memory disks.
+
+| File | Faults | Result |
+| --- | --- | --- |
+| `soak.toml` | 30 minutes of busy cores, 1% packet loss, and a half-second stall every 2 s | Nobody is evicted |
+| `cut-minority.toml` | 30% of the nodes, with the coordinator, cut off for 5, 30 and 180 s | All hold the view 0.13 to 0.70 s after a heal |
+| `cut-half.toml` | The same times, with two exact halves | 0.27 to 0.44 s |
+| `cut-three-ways.toml` | The same times, with three equal sides | 0.23 to 0.56 s |
+
+Inside those cuts, refusals come within 1.63 s, and exact versions are answered.
