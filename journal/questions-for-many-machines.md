@@ -37,6 +37,12 @@ With 1,250 nodes, in three passes of 20 crashes:
 **So the new build is probably slower than 0.4.0 here:** its passes had medians of 372, 274 and 280, against 226 and 208. Datagram copies towards starved receivers and the quicker read waves are the suspects, but the hosts' load varied, and agents were late in half of the rounds.
 The benchmark drops the stages and the retransmissions with its daemons' folders, which I should have seen before I began. Next time play `machines/loaded.toml` too, whose report has both.
 
+## Which part makes a repair slower than in 0.4.0 on busy machines?
+
+At full size on 32 cores the two builds were level at peak. Loopback has no tunnels, and its kernel acknowledges at once however starved a daemon is.
+An imitation with tunnels and stolen time, on five cores of a busy host, failed both builds alike. So each suspect is switched off in turn on 64 machines of one core, which still give
+the tree three levels with ten nodes on a core. Every message is traced.
+
 ## Do 10,000 daemons keep every promise?
 
 At peak they need about 64 cores for the load alone. With 20 daemons on a core, as in the other runs, they take 500, and a quarter of those machines gives 2,500 daemons at the same density.

@@ -3,6 +3,7 @@ import os
 import signal
 import time
 from dataclasses import dataclass, replace
+from typing import Any
 
 from .clock import Clock
 from .crew import NOBODY, Crew, Outcome, Part, Step
@@ -66,6 +67,14 @@ class Player:
         if ACTIONS[case] == "latest":
             return [self._read() for _ in rounds]
         return [self._round(case, timed=True) for _ in rounds]
+
+    def repairs_of(self, case: str) -> list[dict[str, Any]]:
+        """The system's own record of the timed rounds of the case that was played last."""
+        if ACTIONS[case] != "rebuild":
+            return []
+        repairs = self._system.repairs()
+        self._team.greatest()  # or the others would stop the job while one machine reads it
+        return repairs[-self._options.rounds_of(case):]
 
     def _await_leader(self) -> int:
         """Packet loss pauses meanwhile, since under it a large job always has a straggler."""

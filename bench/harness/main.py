@@ -24,10 +24,11 @@ from .peers import Etcd, ZooKeeper
 from .placement import Placement
 from .programs import find_programs
 from .pset_job import Baseline, Offers, PsetJob
-from .results import Report, Share, merge, read_share
+from .results import Report, Share, Turn, merge, read_share
 from .system import System
 from .table import render
 from .team import PeerFailure, Team
+from .usage import read_usage, usage_since
 
 KINDS: dict[str, type[System]] = {
     "pset": PsetJob, "offers": Offers, "baseline": Baseline, "floor": Floor,
@@ -61,10 +62,10 @@ class Run:
             for name in self._options.systems:
                 say(f"pass {number} of {self._options.passes}: starting {name}")
                 with ExitStack() as cleanup:
-                    self._take_turn(name, cleanup)
+                    self._take_turn(name, number, cleanup)
                 self._team.greatest()
 
-    def _take_turn(self, name: str, cleanup: ExitStack) -> None:
+    def _take_turn(self, name: str, number: int, cleanup: ExitStack) -> None:
         cases = [case for case in self._options.cases if case in KINDS[name].cases]
         if not cases:
             return
@@ -72,8 +73,11 @@ class Run:
             player = self._start(name, cleanup)
             for case in cases:
                 say(f"{name}: {case}")
+                before = read_usage()
                 samples = player.play(case)
                 self.share.samples.setdefault(case, {}).setdefault(name, []).extend(samples)
+                self.share.turns.append(Turn(case, name, number, self._options.index,
+                                             usage_since(before), player.repairs_of(case)))
         except PeerFailure as failure:
             say(f"{name}: {failure}")
         except Failure as failure:

@@ -5,6 +5,7 @@ import re
 import secrets
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from .children import output_of
 from .crew import NOBODY, Part, Step
@@ -12,6 +13,7 @@ from .daemons import Daemons
 from .options import CRASHES
 
 NO_QUORUM = 3  # the pset command's exit status
+BEHIND = 1  # and that of its report on a log that lacks the newest entries
 STRIDE = 7919  # a prime, which scatters the lost nodes
 
 LAYOUT = """\
@@ -104,6 +106,15 @@ class PsetJob(Daemons):
     def before_losses(self) -> None:
         if self.team.index == 0 and "silence" in self.options.cases and not self._lost:
             output_of(self._command("release"))
+
+    def repairs(self) -> list[dict[str, Any]]:
+        node = self._living_node(0)
+        if node not in self.placement.own_nodes():
+            return []
+        page = self.directory / "report.html"
+        report = output_of(self._command("report", "--json", "--output", page, node=node), [BEHIND])
+        return [{key: fault[key] for key in ("stages_ms", "slowest_host")}
+                for fault in json.loads(report or "{}").get("faults", []) if fault.get("stages_ms")]
 
     def _command(self, verb: str, *arguments: object, node: int = 0) -> list[object]:
         return [self.bin / "pset", verb, "--dir", self.home(node), *arguments]

@@ -8,9 +8,22 @@ from typing import Any
 
 from .cases import Sample
 from .errors import BadInput
+from .usage import Usage
 
 NS_PER_MS = 1e6
 EARLY_NS = 20_000_000  # more than the clocks can differ by
+
+
+@dataclass
+class Turn:
+    """What one machine noted of one pass of a case, besides its times."""
+
+    case: str
+    system: str
+    number: int  # of the pass
+    machine: int
+    usage: Usage
+    repairs: list[dict[str, Any]]
 
 
 @dataclass
@@ -20,6 +33,7 @@ class Share:
     setup: dict[str, Any]  # likewise the same
     samples: dict[str, dict[str, list[Sample]]] = field(default_factory=dict)  # by case and system
     failures: list[str] = field(default_factory=list)
+    turns: list[Turn] = field(default_factory=list)
 
 
 @dataclass
@@ -40,6 +54,7 @@ class Report:
     setup: dict[str, Any]
     figures: list[Figures]
     failures: list[str]
+    turns: list[Turn]
 
 
 def read_share(path: Path) -> Share:
@@ -48,6 +63,7 @@ def read_share(path: Path) -> Share:
         for systems in fields["samples"].values():
             for system, rounds in systems.items():
                 systems[system] = [Sample(**sample) for sample in rounds]
+        fields["turns"] = [Turn(**turn) for turn in fields["turns"]]
         return Share(**fields)
     except (OSError, ValueError, TypeError, KeyError, AttributeError) as error:
         raise BadInput(f"{path} is not one machine's results: {error!r}") from None
@@ -75,7 +91,7 @@ def merge(shares: list[Share]) -> Report:
 
     failures = [f"machine {share.index}: {failure}" if machines > 1 else failure
                 for share in shares for failure in share.failures]
-    report = Report(first.setup, [], failures)
+    report = Report(first.setup, [], failures, [turn for share in shares for turn in share.turns])
     for case, systems in first.samples.items():
         for system in systems:
             rounds = list(zip(*(share.samples.get(case, {}).get(system, []) for share in shares)))

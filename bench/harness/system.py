@@ -2,7 +2,7 @@
 import time
 from abc import ABC, abstractmethod
 from pathlib import Path
-from typing import Callable, Sequence
+from typing import Any, Callable, Sequence
 
 from .children import Servers
 from .crew import NOBODY, Part, Step
@@ -61,6 +61,10 @@ class System(ABC):
 
     def before_losses(self) -> None:
         """Undoes around_silence."""
+
+    def repairs(self) -> list[dict[str, Any]]:
+        """Where the time of each repair so far went, if the system can say. One machine does."""
+        return []
 
     def await_leader(self) -> int:
         """Waits until all servers agree. One that has just woken may still claim to lead."""

@@ -59,6 +59,11 @@ def test_losses_under_reads_are_timed_beside_a_baseline_and_the_floor(tmp_path):
     assert read == {("crash", "floor"): False} | {
         (case, system): True
         for case in ("crash", "node", "coordinator") for system in ("pset", "baseline")}
+    turns = {(turn["case"], turn["system"]): turn
+             for turn in json.loads(report.read_text())["turns"]}
+    assert turns.keys() == read.keys()
+    assert all(turn["usage"]["segments"] > 0 for turn in turns.values())
+    assert ["alarm" in one["stages_ms"] for one in turns["crash", "pset"]["repairs"]] == [True] * 2
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
