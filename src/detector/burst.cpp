@@ -10,6 +10,8 @@ constexpr int kLullsInAQuietTime = 30;
 // A repair takes about ten Beats' time, and one that a second death overtakes half as much again.
 // So a first death waits for this part of a Beat's time.
 constexpr int kFirstLullsInABeat = 4;
+// A burst ends before its limit by at most this part of it.
+constexpr int kEndsInALimit = 10;
 // Each look-up walks all sets, and each step walks the deaths that were looked up.
 constexpr size_t kMostLookedUp = 256;
 
@@ -27,6 +29,26 @@ void Burst::add(Time now, const Death& death) {
   crowd_ |= held_.size() > kMostLookedUp;
   if (!crowd_) held.sets = sets_of_(death.process);
   for (const std::string& set : held.sets) extend(streaks_[set], now);
+  end_long_burst(now, held);
+}
+
+// In a crash loop a meeting can hold only between two deaths. The limit may fall just before one,
+// every time, so a death that comes shortly before the limit ends the wait for quiet.
+void Burst::end_long_burst(Time now, const Held& newest) {
+  const Time long_ago = now - limit_ + std::min(quiet_, limit_ / kEndsInALimit);
+  if (oldest_ > long_ago) return;
+  bool is_long = false;
+  std::set<std::string> sets;
+  for (const auto& [process, held] : held_) {
+    if (std::ranges::find_first_of(held.sets, newest.sets) == held.sets.end()) continue;
+    is_long |= held.since <= long_ago;
+    sets.insert(held.sets.begin(), held.sets.end());
+  }
+  if (!is_long) return;
+  for (const std::string& set : sets) {
+    uint32_t& publications = streaks_.at(set).publications;
+    publications = std::min(publications, 1U);
+  }
 }
 
 void Burst::extend(Streak& streak, Time now) const {

@@ -55,6 +55,7 @@ class Burst {
   };
 
   void extend(Streak& streak, Time now) const;
+  void end_long_burst(Time now, const Held& newest);
   [[nodiscard]] Time calm_at(const Streak& streak) const;
   [[nodiscard]] bool is_calm(const Streak& streak, Time now, Signs signs) const;
   [[nodiscard]] bool is_due(const Held& held, Time now, Signs signs) const;

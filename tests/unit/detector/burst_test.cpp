@@ -64,6 +64,20 @@ TEST_F(Bursts, ABurstWaitsForSilentNodesButNotPastTheLimit) {
   EXPECT_EQ(take(3100ms, {.suspects = true}), Ids{1003});
 }
 
+TEST_F(Bursts, ACrashLoopIsPublishedJustAfterADeathAndWithinTheLimit) {
+  for (const Duration gap : {70ms, 100ms, 151ms, 299ms}) {
+    Burst burst(Settings(), sets_of);
+    int publications = 0;
+    for (Duration at = 0ms; at < 11s; at += 1ms) {
+      if (at % gap == 0ms) burst.add(kStart + at, {ProcessId(1000 + at / gap)});
+      if (!burst.take(kStart + at, {.suspects = true}) || ++publications <= 2) continue;
+      EXPECT_EQ(at % gap, 10ms) << gap.count();
+      EXPECT_LE(kStart + at - burst.taken_since(), 3s) << gap.count();
+    }
+    EXPECT_EQ(publications, 5) << gap.count();
+  }
+}
+
 TEST_F(Bursts, DeathsAQuarterOfABeatApartShareTheFirstVersion) {
   burst_.note_beat(8ms);
   die(0ms, 1001);
