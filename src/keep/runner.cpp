@@ -147,43 +147,55 @@ void Runner::carry_out(const Effect& effect) {
       step([&] { (machine_.*event)(part, checksum); });
     });
   };
-  std::visit(
-      Overloaded{
-          [&](const Give& give) { news().give = give.bytes; },
-          [&](const Say& say) { news().lines.push_back(say.text); },
-          [&](Committed committed) { news().committed = committed.id; },
-          [&](Verify verify) {
-            report(&Machine::verified, verify.part,
-                   std::bind_front(checksum_folder, path_of(verify.part)));
-          },
-          [&](const Copy& one) {
-            report(&Machine::transferred, one.part,
-                   std::bind_front(&Runner::copy, this, one, machine_.checksum_of(one.part)));
-          },
-          [&](Fetch fetch) {
-            report(&Machine::transferred, fetch.part, [=, this] {
-              return naming(fetch.from, call(fetch.from, Get{fetch.part}).and_then([&](Link link) {
-                return receive(link, {version_, fetch.part});
-              }));
-            });
-          },
-          [&](const Record& one) { spawn([=, this] { record(one.checkpoint); }); },
-          [&](const Send& send) {
-            spawn([=, this] { std::ignore = call(send.to, send.message); });
-          },
-          [&](Drop drop) { discard(path_of(drop.part)); },
-          [&](StartRanks start) { start_ranks(start.last); },
-          [&](Seal seal) { take_files(seal.part.rank, path_of(seal.part)); },
-          [&](Skip skip) {
-            const fs::path draft = new_draft();
-            take_files(skip.rank, draft);
-            discard(draft);
-          }},
-      effect);
+  std::visit(Overloaded{[&](const Give& give) { news().give = give.bytes; },
+                        [&](const Say& say) { news().lines.push_back(say.text); },
+                        [&](Committed committed) { news().committed = committed.id; },
+                        [&](Verify verify) {
+                          report(&Machine::verified, verify.part,
+                                 std::bind_front(checksum_folder, path_of(verify.part)));
+                        },
+                        [&](const Copy& one) {
+                          report(&Machine::transferred, one.part,
+                                 [=, this, known = machine_.checksum_of(one.part),
+                                  move = move_into(path_of(one.part))] {
+                                   if (move.valid()) move.wait();
+                                   return copy(one, known);
+                                 });
+                        },
+                        [&](Fetch fetch) {
+                          report(&Machine::transferred, fetch.part, [=, this] {
+                            return naming(
+                                fetch.from,
+                                call(fetch.from, Get{fetch.part}).and_then([&](Link link) {
+                                  return receive(link, {version_, fetch.part});
+                                }));
+                          });
+                        },
+                        [&](const Record& one) { spawn([=, this] { record(one.checkpoint); }); },
+                        [&](const Send& send) {
+                          spawn([=, this] { std::ignore = call(send.to, send.message); });
+                        },
+                        [&](Drop drop) { discard(path_of(drop.part)); },
+                        [&](StartRanks start) { start_ranks(start.last); },
+                        [&](Seal seal) { take_files(seal.part.rank, path_of(seal.part)); },
+                        [&](Skip skip) {
+                          const fs::path draft = new_draft();
+                          take_files(skip.rank, draft);
+                          discard(draft);
+                        }},
+             effect);
 }
 
 // Freeing gigabytes takes a while, and the name may be needed again before that.
 void Runner::discard(const fs::path& folder) {
+  const std::shared_future<void> move = move_into(folder);
+  moves_.erase(folder);
+  if (move.valid()) {
+    return spawn([=] {
+      move.wait();
+      remove_folder(folder);
+    });
+  }
   const fs::path draft = new_draft();
   if (::rename(folder.c_str(), draft.c_str()) == 0) spawn([=] { remove_folder(draft); });
 }
@@ -205,12 +217,25 @@ void Runner::start_ranks(std::optional<CheckpointId> last) {
   eventfd_write(bell_.get(), 1);
 }
 
-// If the files are not moved, their copy fails, and with it the checkpoint.
+// Many files take seconds to move. Under the lock that would block the launcher, whose ranks would
+// lose their lease. If the files are not moved, their copy fails, and with it the checkpoint.
 void Runner::take_files(uint32_t rank, const fs::path& to) {
-  const Caller caller = std::move(callers_.extract(rank).mapped());
-  // A rank whose call was killed may be writing its next files by now.
-  if (has_hung_up(caller.socket)) return;
-  answer(caller.socket, move_files(caller.listing, home_of(rank) / "next", to));
+  std::promise<void> done;
+  moves_[to] = done.get_future();
+  spawn([waiting = std::move(callers_.extract(rank).mapped()), from = home_of(rank) / "next", to,
+         done = std::move(done)]() mutable {
+    const Caller caller = std::move(waiting);  // so its socket closes before this thread is reaped
+    // A rank whose call was killed may be writing its next files by now.
+    if (!has_hung_up(caller.socket)) answer(caller.socket, move_files(caller.listing, from, to));
+    done.set_value();
+  });
+}
+
+std::shared_future<void> Runner::move_into(const fs::path& folder) const {
+  const auto move = moves_.find(folder);
+  if (move == moves_.end() || move->second.wait_for(Duration()) == std::future_status::ready)
+    return {};
+  return move->second;
 }
 
 Result<> Runner::install(const fs::path& draft, const Put& put, Checksum checksum) {

@@ -1,7 +1,7 @@
 // Runs one world's Machine with real files and connections. Whatever may block has a thread of its
 // own, and takes the lock only to give the machine an event.
 //
-//   ROOT/part.VERSION.NUMBER.RANK/   a part that the machine holds; it appears whole or not at all
+//   ROOT/part.VERSION.NUMBER.RANK/   a part that the machine holds; it is read only once whole
 //   ROOT/world.VERSION/RANK/         $PSET_KEEP, with `next`, and `last` as a link to a part
 //   ROOT/draft.VERSION.COUNT/        a part that is coming or going
 #pragma once
@@ -26,7 +26,7 @@ class Runner {
   Runner& operator=(const Runner&) = delete;
   ~Runner();
 
-  // From now on it changes no part, and its threads end soon.
+  // From now on it changes no whole part, and its threads end soon.
   void stop();
   // Clears up after the threads that have ended. True if none is left.
   [[nodiscard]] bool reap();
@@ -57,6 +57,8 @@ class Runner {
   void discard(const std::filesystem::path& folder);
   void start_ranks(std::optional<CheckpointId> last);
   void take_files(uint32_t rank, const std::filesystem::path& to);
+  // The end of take_files() into that folder. Not valid unless it is still under way.
+  [[nodiscard]] std::shared_future<void> move_into(const std::filesystem::path& folder) const;
   [[nodiscard]] Result<> install(const std::filesystem::path& draft, const Put& put,
                                  Checksum checksum);
 
@@ -92,6 +94,7 @@ class Runner {
   bool stopped_ = false;
   Machine machine_;
   std::map<uint32_t, Caller> callers_;
+  std::map<std::filesystem::path, std::shared_future<void>> moves_;  // until it is discarded
   News news_;
   std::list<std::future<void>> threads_;  // last, since destroying it waits for them
 };

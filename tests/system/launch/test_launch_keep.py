@@ -107,6 +107,46 @@ def test_a_step_that_an_earlier_world_sealed_in_part_is_not_mixed_in(start_job):
     assert job.crash() == restored(20, world=2)
 
 
+# The rename of a file called "blocked" lasts until the file "renaming" is removed.
+BLOCKING_RENAME = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int rename(const char* from, const char* to) {
+  if (strstr(from, "/next/blocked")) {
+    close(creat("renaming", 0600));
+    while (access("renaming", F_OK) == 0) usleep(10000);
+  }
+  return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+"""
+
+
+def test_a_long_seal_is_copied_whole_and_holds_up_no_other_rank_and_no_restart(start_world,
+                                                                               tmp_path):
+    shim = tmp_path / "rename.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=BLOCKING_RENAME,
+                   text=True, check=True)
+    job = Job(start_world("--keep", "64K", script=RANK, env=WITH_PSET | {
+        "LD_PRELOAD": str(shim), "ASAN_OPTIONS": "verify_asan_link_order=0"}))
+    renaming = job.cluster.folder / "renaming"
+
+    def seal_slowly(number):
+        job.order(f"[ $PSET_WORLD_RANK != 0 ] || touch $PSET_KEEP/next/blocked; save {number}")
+        eventually(renaming.exists)
+
+    seal_slowly(10)
+    eventually(lambda: "part.1.10.1" in [part.name for part in job.parts_on(1)])
+    renaming.unlink()
+    job.await_log("committed checkpoint 10 in memory")
+    assert (job.parts_on(1)[0] / "deep/state").exists()
+    seal_slowly(20)
+    assert job.crash() == restored(10)
+    renaming.unlink()
+    job.world.finish()
+
+
 def test_when_both_copies_go_all_ranks_fall_back_to_disk_and_the_log_says_why(start_job):
     job = start_job("--nodes", 3, "--spare-nodes", 2)
     job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 7")
