@@ -45,7 +45,8 @@ Result<int> await_exit_status(const Plan& plan, SupervisorLink& link, Quit quit,
       if (current_time() >= heeds_from) return status_for(signal);
       if (heeds_from != kNever) continue;
       heeds_from = current_time() + kEchoTime;
-      write_all(STDERR_FILENO, kStays);
+      // pset run signals its launchers at every end, which is no user's request.
+      if (plan.policy.tells_end) write_all(STDERR_FILENO, kStays);
     }
     Poller poller;
     poller.add(signals.get(), [] {});

@@ -49,10 +49,11 @@ if rank == "1":
 """
 
 
-def launch_until_only_rank_1_writes(cluster):
+def launch_until_only_rank_1_writes(cluster, *flags):
     launchers = [cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots", 1,
-                                sys.executable, "-c", ENDING_RANK], stdin=subprocess.DEVNULL,
-                               stderr=subprocess.PIPE, cwd=cluster.folder) for node in range(2)]
+                                *flags, sys.executable, "-c", ENDING_RANK],
+                               stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, cwd=cluster.folder)
+                 for node in range(2)]
     eventually((cluster.folder / "ended1").exists, 20)
     eventually(lambda: not list(cluster.node(0).glob("launch-*")))
     return launchers
@@ -65,6 +66,15 @@ def test_a_launcher_that_is_signalled_after_the_end_still_gives_the_jobs_status(
     assert "waits for its status" in launchers[0].stderr.readline()
     (cluster.folder / "go").touch()
     assert [launcher.wait(PATIENCE_S) for launcher in launchers] == [0, 0]
+
+
+def test_the_signal_with_which_pset_run_ends_its_launchers_prints_no_advice(make_cluster):
+    cluster = make_cluster().up(2, TWO_RANKS)
+    launchers = launch_until_only_rank_1_writes(cluster, "--supervised")
+    launchers[0].terminate()
+    (cluster.folder / "go").touch()
+    assert [launcher.wait(PATIENCE_S) for launcher in launchers] == [0, 0]
+    assert "signal it again" not in launchers[0].stderr.read()
 
 
 def test_a_signal_that_cuts_results_short_after_the_end_fails_the_job_for_all(make_cluster):
