@@ -138,11 +138,8 @@ def start_in_place(programs: Path, folder: Path, step_ms: int) -> tuple[LocalJob
         if re.search(r"/0 in|ocean/0 has|saved step|^pset", line):
             show(line)
 
-    # There may be fewer cores than ranks, and a node that is added by hand must use loopback too.
-    settings = {"OMPI_MCA_mpi_yield_when_idle": "1", "OMPI_MCA_btl_tcp_if_include": "lo"}
     return LocalJob(programs / "pset", folder / "state", [
-        "--mpi", "--nodes", "4", "--layout", IN_PLACE / "layout.toml", *words],
-        show_some, settings), words
+        "--mpi", "--nodes", "4", "--layout", IN_PLACE / "layout.toml", *words], show_some), words
 
 
 def ranks_on(daemons: list[Path]) -> list[int]:

@@ -25,12 +25,10 @@ class LocalJob:
     """Leaving its `with` block stops whatever is left of the job."""
 
     def __init__(self, pset: Path, state: Path, arguments: Sequence[str | Path],
-                 show: Callable[[str], None] = print,
-                 variables: dict[str, str] | None = None) -> None:
+                 show: Callable[[str], None] = print) -> None:
         """`arguments` follow `pset run`. `show` gets each line of output as it comes."""
         self.lines: list[str] = []
         self._pset = pset
-        self._environment = os.environ | (variables or {})
         self.state = state
         self._show = show
         self._showing = threading.Lock()
@@ -118,8 +116,8 @@ class LocalJob:
 
     def _start(self, command: Sequence[str | Path],
                unread: "queue.SimpleQueue[str | None] | None" = None) -> None:
-        child = subprocess.Popen(command, env=self._environment, stdin=subprocess.DEVNULL,
-                                 text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, text=True,
+                                 stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         reader = threading.Thread(target=self._read, daemon=True,
                                   args=(child.stdout, unread or queue.SimpleQueue()))
         reader.start()

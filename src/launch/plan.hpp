@@ -49,7 +49,7 @@ struct Plan {
   std::filesystem::path libpmi;       // for ranks that load one, or empty
   Variables exported;                 // by the user, and no longer in our own environment
   Binder binder;
-  // For a pretend node of `pset run`: how many cores all nodes have together.
+  // For a pretend node, on a loopback address: how many cores all nodes have together.
   std::optional<uint32_t> shared_cores;
   // The same for all launchers that share their input and output. Empty if this one has its own.
   std::filesystem::path shared_file;

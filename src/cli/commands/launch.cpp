@@ -112,7 +112,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.job = status.job;
   plan.exported = std::move(exported);
   plan.long_pmi_lines = launch::read_long_pmi_lines(plan.programs);
-  if (options.supervised) plan.shared_cores = core_count();
+  if (is_loopback(ip_of(status.host.address))) plan.shared_cores = core_count();
   const std::filesystem::path helper = program_beside_us("pset-pmix");
   if (exists(helper)) plan.pmix_helper = helper;
   if (plan.in_place && plan.pmix_helper.empty()) {

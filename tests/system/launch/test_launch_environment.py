@@ -82,6 +82,16 @@ def test_open_mpis_parameter_files_win_over_the_launchers_defaults(start_world, 
     world.finish()
 
 
+@pytest.mark.parametrize("probe", OPEN_MPIS, indirect=True)
+def test_ranks_of_a_node_that_is_added_by_hand_reach_those_of_pset_run(make_cluster, probe):
+    cluster = make_cluster().up(2, TWO_RANKS)
+    (cluster.folder / "stop").touch()
+    launchers = [cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots", 1,
+                                *flags, probe, cluster.folder], stdin=subprocess.DEVNULL)
+                 for node, flags in enumerate([["--supervised"], []])]
+    assert [launcher.wait(2 * PATIENCE_S) for launcher in launchers] == [0, 0]
+
+
 def test_a_preloaded_profiler_is_in_every_rank_and_in_no_helper(start_world, probe, compile_mpi):
     profiler = compile_mpi(probe.name, """#include <mpi.h>
         #include <stdio.h>
