@@ -20,6 +20,7 @@ class Gate {
   // The world is over here.
   void cancel();
   void serve(Time now);
+  [[nodiscard]] int descriptor() const { return check_ ? check_->descriptor() : -1; }
   [[nodiscard]] bool is_open() const {
     return step_ == Step::kOpen || (step_ == Step::kSwap && plan_.in_place);
   }

@@ -41,9 +41,12 @@ std::optional<Result<>> Hook::outcome(Time now) {
   if (outcome_) return outcome_;
   left_ -= std::min(now - std::min(now, std::exchange(looked_, now)), kLongestStep);
   std::array<char, 8> line{};
-  if (recv(socket_.get(), line.data(), line.size() - 1, MSG_DONTWAIT) > 0) {
+  const ssize_t count = recv(socket_.get(), line.data(), line.size() - 1, MSG_DONTWAIT);
+  if (count > 0) {
     const auto status = std::strtol(line.data(), nullptr, 10);
     outcome_ = status == 0 ? Result<>() : fail(PSET_SYSTEM_ERROR, "exited with status {}", status);
+  } else if (count == 0) {
+    outcome_ = fail(PSET_SYSTEM_ERROR, "was killed");
   } else if (left_ <= Duration()) {
     outcome_ = fail(PSET_TIMED_OUT, "ran past --command-limit");
   }

@@ -14,6 +14,8 @@ class Hook {
 
   // Nothing while it runs. An error's message follows its name: "exited with status 1".
   [[nodiscard]] std::optional<Result<>> outcome(Time now);
+  // Readable from the command's end until outcome() has told it, and then -1.
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
 
  private:
   Descriptor socket_;

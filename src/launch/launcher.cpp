@@ -177,6 +177,7 @@ class Launcher {
     crew_.tidy();
     Poller poller;
     poller.add(interfaces_.descriptor(), [] {});
+    poller.add(gate_.descriptor(), [] {});
     crew_.watch(poller);
     poller.add(membership_->descriptor(), [] {});
     watch(poller);
