@@ -11,6 +11,7 @@ from launched_job import RACK_SIZE, RANKS, SLOTS, eventually, state_of
 from transcript import Failed
 
 STEPS = 100
+RIDE_THROUGH_S = 0.5
 STEP_MS = 100
 SLEEP_S = 30
 WORKING_NODES = RANKS // SLOTS
@@ -151,10 +152,11 @@ def flap(job, command, dice):
     worlds = len(job.find(STARTED))
     for turn in range(3):
         node = job.nodes[job.ask("status")["coordinator"]] if turn == 1 else some_node(job, dice)
-        node.lose_carrier(dice.uniform(0.1, 0.35))
+        if (lost_s := node.lose_carrier(dice.uniform(0.1, 0.35))) > RIDE_THROUGH_S:
+            return print(f"flap {turn} took {lost_s:.2f} s, so from here only the result is judged")
         time.sleep(dice.uniform(2, 3))
-    if len(job.find(STARTED)) > worlds or job.find("restarting"):
-        raise Failed("a loss of carrier within the ride-through restarted the world")
+        if len(job.find(STARTED)) > worlds or job.find("restarting"):
+            raise Failed("a loss of carrier within the ride-through restarted the world")
 
 
 def outage(job, command, dice):

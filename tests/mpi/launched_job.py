@@ -132,9 +132,12 @@ class Node:
         ip("link", "set", self._cable, "type", "bridge_slave", "isolated", "on")
 
     def lose_carrier(self, seconds):
+        """Returns for how long it may really have been lost, since `ip` can be slow."""
+        began = time.monotonic()
         ip("link", "set", self._cable, "down")
         time.sleep(seconds)
         ip("link", "set", self._cable, "up")
+        return time.monotonic() - began
 
     def power_off(self):
         if self.alive:
