@@ -9,6 +9,9 @@ Each ran beside a real-time loop on every core, which took 20 to 50% of it in sp
 | `test_a_retired_hosts_name_is_refused…` | It gave a joiner's name to a daemon that had not applied the join | It waits for that |
 | `test_an_emptied_node_that_has_copied…` | By reading: it killed a daemon whose copy was not yet on disk | It waits for that |
 | `test_a_programs_abort_comes_before_a_later_exit` | Open MPI prints before it aborts, and the exit came 0.1 s after the print | It waits until the abort has arrived |
+| The rehearsal's power cuts | `umount` once found a disk busy. By reading: another thread's child held a copy of an open file | All files are closed before the first `umount` |
+| `test_a_minority_refuses_a_storm` | It once counted no message. By reading: the survey of relays fell into an election | Then every daemon is counted |
+| The `flap` of `launch-trials` | `ip` could stretch a flap of 0.35 s beyond the ride-through | Each is timed, and a restart counts unless one took over 0.5 s |
 | Freezes of ranks in place | By reading: a lease that lapses and returns continues every rank, and so undid the fault | The rig stops the rank again |
 
 ## Not a race: ranks that `keep-trials` saw evicted as frozen

@@ -91,6 +91,9 @@ class Machine:
             shutil.copytree(logs, self._saved / f"logs-before-outage-{self._boots}")
         self.disk.cut_power()
         self.kill()
+
+    def unmount_disk(self) -> None:
+        assert self.disk
         self.disk.unmount()
 
     def kill(self) -> None:

@@ -103,6 +103,8 @@ class World:
             machine.halt()
         network.unplug(machine.index for machine in victims)
         list(self._threads.map(Machine.power_off, victims))
+        # Only now: one thread's new child holds the others' open files, and so keeps disks busy.
+        list(self._threads.map(Machine.unmount_disk, victims))
         if replaces:
             list(self._threads.map(Machine.replace_disk, machines))
         return f"machines {'replaced' if replaces else 'without power'}: {len(machines)}"

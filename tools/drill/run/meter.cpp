@@ -75,6 +75,8 @@ void Meter::keep_sampling() {
 
 void Meter::begin_storm(uint32_t occurrence) {
   Storm storm{now(), board_.shared().storm_answers, survey_.relays()};
+  // In a small job, a survey that falls into an election finds none.
+  if (storm.relays.empty()) storm.relays = cluster_.running_nodes();
   for (const uint32_t slot : survey_.connected_slots()) {
     storm.answers += board_.slot(slot).id != 0 ? 1 : 0;
   }
