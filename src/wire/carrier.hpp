@@ -6,6 +6,8 @@
 #pragma once
 
 #include <functional>
+#include <string>
+#include <unordered_map>
 
 #include "base/descriptor.hpp"
 #include "wire/stream.hpp"
@@ -19,7 +21,8 @@ class Carrier {
   Carrier(const Carrier&) = delete;
   Carrier& operator=(const Carrier&) = delete;
 
-  // False until an interface has changed, and if the kernel can't tell.
+  // False until an interface has changed, and if the kernel can't tell. While the carrier is there
+  // it costs two system calls at most, so it can be asked before each packet.
   [[nodiscard]] bool is_lost_towards(Address peer) const;
   // False if net.ipv4.conf.all.arp_evict_nocarrier is 0.
   [[nodiscard]] static bool loss_drops_neighbours();
@@ -32,6 +35,7 @@ class Carrier {
   Descriptor news_;
   Handle poll_;  // of news_, and so closed before it
   bool has_changed_ = false;
+  mutable std::unordered_map<Address, std::string> interfaces_;  // by peer, since the last news
 };
 
 }  // namespace pset

@@ -213,7 +213,11 @@ uint64_t Transport::count_retransmissions() const {
 
 void Transport::flush(Time now) {
   if (now >= next_tick_) tick(now);
-  for (Link* link : unflushed_) {
+  // By index, since follow_carrier() adds to the list.
+  for (size_t place = 0; place < unflushed_.size(); ++place) {
+    Link* link = unflushed_[place];
+    // The carrier may have gone since the last poll, and one packet is enough to spoil a gateway.
+    if (link->open() && !link->muted() && lacks_carrier(link->peer())) follow_carrier(now);
     link->flush();
     if (link->copy_deadline() != kNever) add_once(watched_, link);
   }
@@ -301,7 +305,7 @@ void Transport::follow_carrier(Time now) {
 // ---- Datagrams ----
 
 void Transport::send_datagram(Address to, std::string_view packet) {
-  if (datagrams_.send(to, packet)) ++counters_.copies_sent;
+  if (!lacks_carrier(to) && datagrams_.send(to, packet)) ++counters_.copies_sent;
 }
 
 // A bad one is only counted: anybody can send it, and so can a link that has just been replaced.

@@ -51,6 +51,22 @@ TEST_P(CarrierLoss, ANodeStaysInTouchThroughItsOneFreshAcquaintance) {
   }
 }
 
+// One packet has spoiled the gateway's entry, so the node can answer only its own subnet.
+TEST(CarrierLossBehindAGateway, ANeighbourInTheHostListStopsTheVerdict) {
+  constexpr uint32_t kMany = 100;
+  for (const Machine node : {0, 24, 41, 99}) {
+    Stage stage({.nodes = kMany}, ocean_of(1));
+    stage.attach(node, 0);
+    stage.run_for(1s);
+    const auto cable = stage.cluster.isolate({node});
+    stage.cluster.cut({node}, stage.cluster.all_but({node, node ^ 1}), false);
+    stage.run_for(450ms);
+    stage.cluster.mend(cable);
+    stage.run_for(kArpRetry);
+    EXPECT_EQ(stage.version("ocean"), 1) << node;
+  }
+}
+
 class CarrierLossInASmallJob : public testing::Test {
  protected:
   // The node has written to everybody but `fresh`.

@@ -1,6 +1,10 @@
 #include "wire/transport.hpp"
 
+#include <fcntl.h>
+#include <sched.h>
 #include <sys/mman.h>
+
+#include <cstdlib>
 
 #include "base/descriptor.hpp"
 #include "support/loop.hpp"
@@ -92,6 +96,41 @@ class Transports : public testing::Test {
   Station a_;
   Station b_;
 };
+
+// In a network namespace of the test's own.
+class CabledTransports : public Transports {
+ protected:
+  void SetUp() override {
+    if (!home_ || ::unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "it needs root";
+    moved_ = true;
+    if (!ip("link set lo up") || !ip("address add 192.0.2.1/24 dev lo") ||
+        !ip("link add cable up type veth peer name port")) {
+      GTEST_SKIP() << "it needs ip and veth";
+    }
+    a_.address = make_address(0xc0000201, 17000);
+    b_.address = make_address(0xc0000202, 17000);
+    start(a_);
+    start(b_);
+  }
+  void TearDown() override { ASSERT_TRUE(!moved_ || ::setns(home_.get(), CLONE_NEWNET) == 0); }
+
+  static bool ip(const std::string& command) { return std::system(("ip " + command).c_str()) == 0; }
+
+ private:
+  Descriptor home_{::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+  bool moved_ = false;
+};
+
+TEST_F(CabledTransports, NothingIsWrittenOnceTheCarrierHasGoneThoughTheLoopHasNotPolled) {
+  deliver(a_, b_, "before");
+  ASSERT_TRUE(ip("route add 192.0.2.2 dev cable table local") && ip("link set cable mtu 1400"));
+  a_.send(b_, "meanwhile");
+  a_.transport->flush(current_time());
+  EXPECT_FALSE(a_.transport->drained());
+  ASSERT_TRUE(ip("link delete cable"));
+  run_until([&] { return b_.got.size() == 2; });
+  EXPECT_THAT(b_.got, ElementsAre("before", "meanwhile"));
+}
 
 TEST_F(Transports, OneLinkCarriesBothDirectionsInOrder) {
   a_.send(b_, "1");
