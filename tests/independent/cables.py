@@ -42,5 +42,6 @@ class Cable:
         ip(f"rule add priority 1 from {address} iif lo lookup {table}")  # once the gateway answers
 
     def set_carrier(self, on: bool) -> None:
-        """Packets to the node still arrive, so cut those too."""
-        ip(f"link set {self._port} {'up' if on else 'down'}")
+        """Packets to the node still arrive, so cut those too. Linux can take seconds to act on the
+        change, unless it is asked about the link."""
+        ip(f"link set {self._port} {'up' if on else 'down'}", f"link show {self.name}")

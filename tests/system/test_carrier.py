@@ -18,6 +18,7 @@ from cables import SETTINGS, Cable, drop_packets, ip  # noqa: E402
 
 FIREWALL_CHECK_S = 1.7  # by then a coordinator has probed each of its children
 AFTERMATH_S = 1.5  # a verdict would come before ARP's retry
+VERDICT_S = 0.53  # no shorter silence can be judged
 
 
 def job_with_a_rank_on_each_node(cluster):
@@ -29,10 +30,12 @@ def job_with_a_rank_on_each_node(cluster):
     return job, chief
 
 
-def assert_nobody_was_evicted(job):
+def assert_nobody_was_evicted(job, outage_s):
     time.sleep(AFTERMATH_S)
     for node in job.nodes:
         log = job.pset(node, "log", "--all")
+        if "went silent" in log.stdout and outage_s > VERDICT_S:
+            pytest.skip(f"ip and nft were so slow that the outage lasted {outage_s:.2f} s")
         assert log.returncode == 0 and "went silent" not in log.stdout
 
 
@@ -42,12 +45,15 @@ def drop_new_links():
 
 
 def flap(job, node, cable):
+    """Returns how long it took."""
+    began = time.monotonic()
     drop_packets([([host(other) for other in job.nodes if other != node], [host(node)])])
     time.sleep(0.11)  # so that TCP has a beat to repeat on every link
     cable.set_carrier(False)
     time.sleep(0.25)
     cable.set_carrier(True)
     drop_packets([])
+    return time.monotonic() - began
 
 
 @pytest.mark.parametrize("gateway", [
@@ -60,10 +66,11 @@ def test_flaps_of_a_small_jobs_coordinator_evict_nobody(make_cluster, request, g
     job, node = job_with_a_rank_on_each_node(make_cluster())
     cable = Cable(node, host(node), gateway)
     time.sleep(FIREWALL_CHECK_S)
+    outages_s = []
     for _ in range(3):
-        flap(job, node, cable)
+        outages_s.append(flap(job, node, cable))
         time.sleep(0.6)
-    assert_nobody_was_evicted(job)
+    assert_nobody_was_evicted(job, max(outages_s))
 
 
 def test_a_flap_just_as_a_firewall_begins_evicts_nobody(make_cluster, request):
@@ -73,8 +80,7 @@ def test_a_flap_just_as_a_firewall_begins_evicts_nobody(make_cluster, request):
     cable = Cable(node, host(node))
     time.sleep(FIREWALL_CHECK_S)
     drop_new_links()
-    flap(job, node, cable)
-    assert_nobody_was_evicted(job)
+    assert_nobody_was_evicted(job, flap(job, node, cable))
     assert job.status(node)["state"] == "running"
 
 
@@ -100,10 +106,11 @@ def test_with_the_sysctl_a_flap_behind_a_new_firewall_costs_no_link(make_cluster
     cable = Cable(node, host(node))
     time.sleep(FIREWALL_CHECK_S)
     drop_new_links()
+    began = time.monotonic()
     cable.set_carrier(False)
     time.sleep(0.2)
     cable.set_carrier(True)
-    assert_nobody_was_evicted(job)
+    assert_nobody_was_evicted(job, time.monotonic() - began)
 
 
 @pytest.mark.xfail(reason="Linux then carries nothing for a second, which looks like a dead node")
@@ -113,23 +120,26 @@ def test_a_flap_behind_a_gateway_that_another_program_writes_to_evicts_nobody(
         return
     job, node = job_with_a_rank_on_each_node(make_cluster())
     cable = Cable(node, host(node), gateway=True)
+    began = time.monotonic()
     cable.set_carrier(False)
     time.sleep(0.1)
     with socket.socket(type=socket.SOCK_DGRAM) as other:
         other.bind((host(node), 0))
         other.sendto(b"", (host(node % 3 + 1), 9))
     cable.set_carrier(True)
-    assert_nobody_was_evicted(job)
+    assert_nobody_was_evicted(job, time.monotonic() - began)
 
 
 def test_a_node_follows_its_route_away_from_a_dead_interface(make_cluster, request):
     if ran_in_own_network(request, "ip link add type veth"):
         return
     job, node = job_with_a_rank_on_each_node(make_cluster())
-    Cable(node, host(node)).set_carrier(False)
+    cable = Cable(node, host(node))
+    began = time.monotonic()
+    cable.set_carrier(False)
     time.sleep(0.1)
     ip("rule delete priority 1")
-    assert_nobody_was_evicted(job)
+    assert_nobody_was_evicted(job, time.monotonic() - began)
     assert "lost its carrier" in job.messages(node)
 
 
