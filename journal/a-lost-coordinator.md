@@ -13,4 +13,4 @@ Simulated ms from the death to the eviction, with 40 nodes and syncs of 20 ms. A
 
 A dead coordinator is replaced after 10 ms of silence, since Beats keep voters loyal to a live one. Nothing does that for a candidate, which may only be far away.
 
-**Left.** A second node in the first one's rack takes 300 ms more, since that looks like a failing rack. The first node's verdict waits for the second's, as its meeting would.
+**Left.** A second node in the first one's rack takes [150 ms more](silent-node-roofline.md#a-racks-second-node), since that looks like a failing rack. The first node's verdict waits for the second's, as its meeting would.

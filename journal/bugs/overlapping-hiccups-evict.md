@@ -8,4 +8,4 @@
 | None; found by reading | A successor could judge an inherited silence at its first Beat, which had called no bystander | The rule | Only a Beat that accuses the node can end its silence |
 | 2948 of the hiccups, later | A witness could not reach the node after its own flap. The node was then cut off with the coordinator, and the successor counted from the last Beat, which the node had still answered | The rule | A Beat that does not name the node late is no beginning |
 
-Seed 7004 of the hiccups still evicted: with a process timeout of 1 s and 20% loss, no reply came for that long after a flap. That is the known miss of `RepliesLostBetween`.
+Seed 7004 of the hiccups was [fixed later](flap-under-loss-evicts.md).

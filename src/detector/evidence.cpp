@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/arp.hpp"
+
 namespace pset {
 
 void Evidence::add(Time now, const Testimony& testimony) {
@@ -13,20 +15,31 @@ void Evidence::add(Time now, const Testimony& testimony) {
   Word& word = file.words[testimony.witness];
   if (word.watch != testimony.watch || word.first_at == kNever) word = {testimony.watch, now};
   word.at = now;
+  if (!walled_until_.contains(testimony.node)) silence_.excuse(testimony.node, now - word.since());
   if (testimony.ended) {
     const bool watched = word.until > word.since() && now < word.until + 2 * patience_.for_reply();
     if (watched && (word.awaits_retry || word.until < word.since() + patience_.for_kernel())) {
       patience_.note_outage(now - word.since());
     }
-    file = {.alive_at = now};
+    for (const auto& [witness, other] : file.words) file.blind[witness] = other.watch;
+    file.blind.erase(testimony.witness);
+    file = {.alive_at = now, .blind = std::move(file.blind)};
     return;
   }
   word.awaits_retry = testimony.awaits_retry;
+  if (is_blind(now, file, testimony)) return;
   if (const auto& sample = testimony.sample;
       sample && sample->term == term_ && Time(sample->started) > word.until) {
     word.until = Time(sample->started);
     word.watched = sample->watched;
   }
+}
+
+// The node's next outage may begin just before ARP's retry, so the watch gets a ride-through more.
+bool Evidence::is_blind(Time now, const File& file, const Testimony& testimony) const {
+  const auto found = file.blind.find(testimony.witness);
+  return found != file.blind.end() && found->second == testimony.watch &&
+         now < file.alive_at + kArpRetry + patience_.settings().ride_through();
 }
 
 Bitmap Evidence::unwatched() const {
@@ -104,11 +117,15 @@ Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {
   if (files_.empty()) return findings;
   const Bitmap able = roster - silence_.late();
   const uint32_t able_count = able.count();
+  // Lost replies can make most daemons late, but a verdict's beat has reached a majority.
+  const auto majority = static_cast<uint32_t>(majority_of(roster.count()));
   Time last_wanted = Time::min();
   for (const auto& [node, file] : files_) {
     if (walled_until_.contains(node)) continue;
+    if (!file.words.empty()) findings.doubted.set(node);
     const bool late = silence_.late().test(node);
-    const uint32_t witnesses = std::min(kWitnesses, able_count - able.test(node));
+    const uint32_t witnesses =
+        std::min(kWitnesses, std::max(able_count - able.test(node), majority));
     if (shows_death(node, file, witnesses)) {
       findings.dead.set(node);
     } else if (const Time wanted = beat_wanted(node, file); wanted != kNever) {

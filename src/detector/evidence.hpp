@@ -9,7 +9,9 @@
 //
 // A watch that has been out of contact for a ride-through begins again, so no rest of that length
 // between two outages is missed. None of this depends on who was the coordinator at the beginning.
-// Nor does a watch count from before a beat that shows others to have heard the node.
+// Nor does a watch count from before a beat that shows others to have heard the node. One that goes
+// on after another witness has reached the node shows only a broken path, until ARP has had time to
+// mend that.
 #pragma once
 
 #include <map>
@@ -24,7 +26,7 @@ namespace pset {
 class Evidence {
  public:
   // `self` coordinates in `term`. The others must outlive it.
-  Evidence(NodeId self, Term term, const Silence& silence, Patience& patience)
+  Evidence(NodeId self, Term term, Silence& silence, Patience& patience)
       : self_(self), term_(term), silence_(silence), patience_(patience) {}
 
   void add(Time now, const Testimony& testimony);
@@ -41,13 +43,14 @@ class Evidence {
   struct Findings {
     Bitmap dead;
     Bitmap suspects;                // silent to some witness, but not yet shown dead
+    Bitmap doubted;                 // under any watch, however new
     Time beat_after = Time::min();  // a routine beat from then on is needed
     Time next_at = kNever;          // when another will be
   };
   // A node is dead if one watch spans the wait for a kernel, and two more witnesses found it silent
   // after the same beat. Nobody may have heard it since the beginning, and a beat from beyond the
   // end must have found a quorum: the witnesses may be cut off with this daemon. And no witness
-  // may be waiting for TCP's retry.
+  // may be waiting for TCP's retry. Two witnesses do only where two are a majority.
   [[nodiscard]] Findings weigh(Time now, const Bitmap& roster);
 
  private:
@@ -67,9 +70,11 @@ class Evidence {
   struct File {
     std::map<NodeId, Word> words;  // by witness
     Time alive_at = Time::min();
-    Time accused_since = kNever;  // by every routine beat
+    Time accused_since = kNever;       // by every routine beat
+    std::map<NodeId, Duration> blind;  // the watches that were open at `alive_at`, by witness
   };
 
+  [[nodiscard]] bool is_blind(Time now, const File& file, const Testimony& testimony) const;
   void forget_old(Time now);
   // When a silence that began at `since` will be long enough. kNever if the node has been heard.
   [[nodiscard]] Time due(NodeId node, const File& file, Time since) const;
@@ -81,7 +86,7 @@ class Evidence {
 
   NodeId self_;
   Term term_;
-  const Silence& silence_;
+  Silence& silence_;
   Patience& patience_;
   Time counts_from_ = Time::min();
   std::optional<Outage> inherited_;

@@ -77,7 +77,7 @@ std::optional<Verdicts> Judge::take_verdicts(Time now) {
       if (matters(node)) dead.push_back(node);
     });
     (findings.suspects - findings.dead).for_each([&](NodeId node) { suspects |= matters(node); });
-    suspects |= is_rack_failing(now, dead);
+    suspects |= is_rack_failing(now, dead, findings.doubted);
   }
   return release(now, std::move(dead), suspects);
 }
@@ -98,9 +98,9 @@ std::optional<Verdicts> Judge::release(Time now, std::vector<NodeId> nodes, bool
 }
 
 // A rack loses power over seconds, which is further than witnesses see ahead. So from a rack's
-// second death on, more are expected until it is gone or has been quiet. Among deaths all over
-// the job, two in one rack are chance.
-bool Judge::is_rack_failing(Time now, const std::vector<NodeId>& dead) {
+// second death on, more are expected while any of its nodes is in doubt, and until it has been
+// quiet: after only two, for half the time. Among deaths all over the job, those are chance.
+bool Judge::is_rack_failing(Time now, const std::vector<NodeId>& dead, const Bitmap& doubted) {
   const Settings& settings = settings_;
   std::erase_if(found_at_, [&](const auto& found) {
     return now >= found.second + settings.burst_limit && std::ranges::count(dead, found.first) == 0;
@@ -111,23 +111,27 @@ bool Judge::is_rack_failing(Time now, const std::vector<NodeId>& dead) {
   const Roster& roster = membership_.committed();
   struct Toll {
     uint32_t deaths = 0;
-    bool fresh = false;
+    Time last = Time::min();
   };
   std::map<std::string_view, Toll> tolls;
   for (const auto& [node, time] : found_at_) {
     Toll& toll = tolls[roster.host(node).rack];
     ++toll.deaths;
-    toll.fresh |= now < time + settings.burst_quiet;
+    toll.last = std::max(toll.last, time);
   }
   std::erase_if(tolls, [&](const auto& toll) {
     const uint32_t deaths = toll.second.deaths;
-    return toll.first.empty() || deaths < 2 || 2 * deaths <= found_at_.size() || !toll.second.fresh;
+    return toll.first.empty() || deaths < 2 || 2 * deaths <= found_at_.size();
   });
   bool failing = false;
   if (tolls.empty()) return failing;
   roster.voters().for_each([&](NodeId node) {
-    failing = failing || (tolls.contains(roster.host(node).rack) && !found_at_.contains(node) &&
-                          matters(node));
+    const auto toll = tolls.find(roster.host(node).rack);
+    if (toll == tolls.end() || found_at_.contains(node) || !matters(node)) return;
+    const auto [deaths, last] = toll->second;
+    const Time quiet_at = last + settings.burst_quiet / (deaths == 2 ? 2 : 1);
+    if (now < quiet_at) weigh_at_ = std::min(weigh_at_, quiet_at);
+    failing |= now < quiet_at || doubted.test(node);
   });
   return failing;
 }

@@ -61,7 +61,8 @@ class Judge {
   [[nodiscard]] std::optional<Verdicts> release(Time now, std::vector<NodeId> nodes, bool suspects);
   [[nodiscard]] bool is_spared(Cause cause) const;
   [[nodiscard]] bool matters(NodeId node) const { return directory_.has_live_processes(node); }
-  [[nodiscard]] bool is_rack_failing(Time now, const std::vector<NodeId>& dead);
+  [[nodiscard]] bool is_rack_failing(Time now, const std::vector<NodeId>& dead,
+                                     const Bitmap& doubted);
 
   const Membership& membership_;
   const Settings& settings_;

@@ -53,6 +53,12 @@ void Silence::start_afresh() {
   broken_ = {};
 }
 
+void Silence::excuse(NodeId node, Duration outage) {
+  if (node.value >= watches_.size()) return;
+  Duration& excused = watches_[node.value].excused;
+  excused = std::max(excused, std::min(outage, settings_.ride_through()));
+}
+
 void Silence::heard(const Tally& tally) {
   const Bitmap well = tally.alive - tally.ailing;
   heard_.merge(tally.alive);
@@ -108,7 +114,7 @@ void Silence::update(Time now, NodeId node, Duration step, bool backed) {
     length = heard.test(node) ? Duration() : length + step;
   };
   count_unwell(watch, step, backed);
-  if (heard_well_.test(node)) watch.unwell = watch.uncounted = {};
+  if (heard_well_.test(node)) watch.unwell = watch.uncounted = watch.excused = {};
   // One that was away has had no chance to catch up, or to be admitted.
   if (heard_.test(node) && watch.silent >= settings_.ride_through()) {
     watch.unwell = watch.uncounted = {};
@@ -121,7 +127,7 @@ void Silence::update(Time now, NodeId node, Duration step, bool backed) {
   if (heard_.test(node)) watch.asked_at = now;
 
   if (watch.silent >= settings_.ride_through()) away_.set(node);
-  if (watch.unwell >= stretch * patience_.for_daemon()) broken_.set(node);
+  if (watch.unwell - watch.excused >= stretch * patience_.for_daemon()) broken_.set(node);
   if (watch.silent + settings_.beat_interval() / 2 > patience_.for_path() || broken_.test(node)) {
     late_.set(node);
   }

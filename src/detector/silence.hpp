@@ -26,6 +26,9 @@ class Silence {
 
   // Nobody has been unwell for any time yet.
   void start_afresh();
+  // The node's kernel has been out for so long, and its daemon could not answer meanwhile. Until it
+  // is next heard well it gets that much longer, up to a ride-through.
+  void excuse(NodeId node, Duration outage);
 
   // Takes replies to this term's waves, each only when it is new.
   void heard(const Tally& tally);
@@ -62,6 +65,7 @@ class Silence {
     Duration silent{};
     Duration unwell{};     // silent or ailing
     Duration uncounted{};  // of that, while it waits for a beat to find its quorum
+    Duration excused{};    // of that, by an outage
     Duration out_of_standing{};
   };
 

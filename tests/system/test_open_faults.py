@@ -37,14 +37,14 @@ def test_a_clocks_lead_is_told_from_late_beats():
     check(SCRIPTS.with_name("test_node"), "AClocksLead")
 
 
-@pytest.mark.xfail(reason="with a process timeout of 1 s, loss can take all replies for that long")
 def test_replies_that_are_lost_after_a_flap_evict_nobody():
     subprocess.run([BIN / "pset-sim", "--seed", "7004", "--nodes", "9", "--faults", "cut briefly",
                     "lie to probes", "lose a fifth", "restart at once", "starve", "stall",
                     "lose the carrier"], check=True)
+    subprocess.run([BIN / "pset-sim", "--seed", "45201137", "--nodes", "5", "--faults",
+                    "lose a fifth", "lose the carrier"], check=True)
 
 
-@pytest.mark.parametrize("seed", ["42035480", "42045024", pytest.param(
-    "44046457", marks=pytest.mark.xfail(reason="four flaps and packet loss evict a live node"))])
+@pytest.mark.parametrize("seed", ["42035480", "42045024", "44046457"])
 def test_overlapping_hiccups_evict_nobody(seed):
     subprocess.run([BIN / "pset-sim", "--seed", seed], check=True)

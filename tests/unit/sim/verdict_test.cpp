@@ -215,6 +215,13 @@ TEST_P(LargeVerdict, ARackThatFailsOverSecondsCostsTwoVersionsAtMost) {
   EXPECT_LE(stage_.version("ocean"), 3U);
 }
 
+TEST_P(LargeVerdict, ARacksSecondDeathWaitsOnlyHalfTheQuietTime) {
+  stage_.power_off(42);
+  time_until_out(42);
+  stage_.power_off(43);
+  EXPECT_LT(time_until_out(43), 680ms + Settings().burst_quiet / 2);
+}
+
 TEST_P(LargeVerdict, TwoDeathsInOneRackAreNoFailingRackAmongOthersElsewhere) {
   Machines victims = {20, 28, 36, 44, 45};
   std::erase(victims, stage_.coordinator());
