@@ -22,5 +22,6 @@ Evictions in simulated flaps of 0.5 s under 20% loss, where half of the peers st
 | 9; 1 s | 20 | 0 | 0 |
 
 **Left.** In that one, no reply reached the coordinator for a whole process timeout after the flap, as from a frozen daemon.
+One of 3,000 hiccup seeds, 45220890, evicts before and after the fix. A restarted daemon lost four pulls of its admission and then stalled, with a timeout of 1 s. That is a known miss since 0.4.0.
 
 **Cost.** A frozen daemon to which one witness has no path goes up to 0.5 s later. A node that dies for good just after a flap can go 1 s later.

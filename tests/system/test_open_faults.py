@@ -37,10 +37,19 @@ def test_a_clocks_lead_is_told_from_late_beats():
     check(SCRIPTS.with_name("test_node"), "AClocksLead")
 
 
-def test_replies_that_are_lost_after_a_flap_evict_nobody():
-    subprocess.run([BIN / "pset-sim", "--seed", "7004", "--nodes", "9", "--faults", "cut briefly",
+def play_hiccups(seed):
+    subprocess.run([BIN / "pset-sim", "--seed", seed, "--nodes", "9", "--faults", "cut briefly",
                     "lie to probes", "lose a fifth", "restart at once", "starve", "stall",
                     "lose the carrier"], check=True)
+
+
+@pytest.mark.xfail(reason="the lost pulls and a stall add up to the process timeout of 1 s")
+def test_lost_pulls_of_its_admission_do_not_evict_a_restarted_daemon():
+    play_hiccups("45220890")
+
+
+def test_replies_that_are_lost_after_a_flap_evict_nobody():
+    play_hiccups("7004")
     subprocess.run([BIN / "pset-sim", "--seed", "45201137", "--nodes", "5", "--faults",
                     "lose a fifth", "lose the carrier"], check=True)
 
