@@ -125,3 +125,14 @@ def test_a_local_cluster_deletes_no_users_file_with_a_start_that_failed(make_clu
     cluster.up(1)
     left = [path for path in (cluster.dir / "cluster.starting").rglob("*") if not path.is_dir()]
     assert [path.name for path in left] == 2 * ["results"]
+
+
+def test_a_local_cluster_clears_a_folder_in_which_release_0_4_had_no_log_yet(make_cluster):
+    cluster = make_cluster()
+    cluster.up(1).json("down")
+    cluster.node(1).mkdir(0o700)
+    for name in "psetd.log", "lock", "job.new", "log.new":
+        (cluster.node(1) / name).touch()
+    for _ in range(2):
+        cluster.up(1).json("down")
+    assert not list(cluster.dir.rglob("node1"))

@@ -7,6 +7,7 @@
 
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
+#include "storage/data_directory.hpp"
 #include "storage/stored_log.hpp"
 
 namespace pset::cli {
@@ -15,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kFirstFormatWithPrefixedNames = 6;
+constexpr std::string_view kUnprefixedLockName = "lock";
 
 // No link is followed, since it may lead to the user's files.
 bool is_folder(const fs::path& path) { return fs::is_directory(fs::symlink_status(path)); }
@@ -29,6 +31,14 @@ bool is_daemons_folder(const fs::path& path) {
   return std::regex_match(path.filename().string(), kNames) && is_node_directory(path);
 }
 
+// Whether a release up to 0.4.0 has left the folder. An interrupted start has no log to tell that,
+// but each daemon makes its lock first.
+bool has_unprefixed_names(const fs::path& folder) {
+  if (const auto log = read_log_header(folder)) return log->version < kFirstFormatWithPrefixedNames;
+  std::error_code missing;
+  return !id_of(folder / kLockName) && fs::file_size(folder / kUnprefixedLockName, missing) == 0;
+}
+
 // The names in docs/disk-format.md, and those that a local cluster and a launcher add.
 bool is_daemons_file(const fs::path& path) {
   static const std::regex kNames(
@@ -41,8 +51,7 @@ bool is_daemons_file(const fs::path& path) {
   if (std::regex_match(name, kScratchLinks)) return fs::is_symlink(path);
   if (!std::regex_match(name, kUnprefixed)) return std::regex_match(name, kNames);
   if (path.parent_path().filename() == "_pset.drafts") return true;
-  const std::optional<log_format::FileHeader> log = read_log_header(path.parent_path());
-  return log && log->version < kFirstFormatWithPrefixedNames;
+  return has_unprefixed_names(path.parent_path());
 }
 
 struct Survey {
@@ -102,9 +111,11 @@ void require_only_a_job_in(const fs::path& shelf) {
 
 void remove_job_in(const fs::path& shelf) {
   Survey survey(shelf);
-  // A daemon's messages go last, so that its folder is still known for one if we are killed.
-  std::partition(survey.files.begin(), survey.files.end(),
-                 [](const fs::path& file) { return file.filename() != kMessagesName; });
+  // These go last, so that a daemon's folder is still known for one if we are killed.
+  for (const std::string_view name : {kUnprefixedLockName, kMessagesName}) {
+    std::stable_partition(survey.files.begin(), survey.files.end(),
+                          [&](const fs::path& file) { return file.filename() != name; });
+  }
   for (const fs::path& file : survey.files) fs::remove(file);
   for (const fs::path& folder : survey.folders) ::rmdir(folder.c_str());
 }
