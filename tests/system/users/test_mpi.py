@@ -106,10 +106,11 @@ def start_behind(job, script, how="never", **options):
 @pytest.mark.parametrize("rank", [1, 6], ids=["member", "spare"])
 @pytest.mark.parametrize("name", ["KILL", "STOP"])
 def test_a_rank_that_dies_or_freezes_before_mpi_has_started_is_replaced(job, name, rank):
-    # It goes once its neighbour has got as far as MPI_Init's shared memory.
+    # It goes once its neighbour has got as far as MPI_Init's shared memory, and stops again if the
+    # return of a lease continues it.
     start_behind(job, f"""[ $PSET_WORLD_RANK != {rank} ] && exec "$@"
                           until ls $PMIX_SERVER_TMPDIR/sm_segment* >/dev/null 2>&1
-                          do sleep 0.1; done; kill -{name} $$""",
+                          do sleep 0.1; done; while kill -{name} $$; do :; done""",
                  ranks=rank + 1 if rank == 6 else 6, init=["--process-timeout", "2s"])
     job.await_lines(f"replacing this node's ranks, since rank {rank} ")
     job.await_spares()
