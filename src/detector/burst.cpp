@@ -10,6 +10,8 @@ constexpr int kLullsInAQuietTime = 30;
 // A repair takes about ten Beats' time, and one that a second death overtakes half as much again.
 // So a first death waits for this part of a Beat's time.
 constexpr int kFirstLullsInABeat = 4;
+// Every lone crash pays for that wait, so it is also kept to this part of a later lull.
+constexpr int kFirstLullsInALull = 10;
 // A burst ends before its limit by at most this part of it.
 constexpr int kEndsInALimit = 10;
 // Each look-up walks all sets, and each step walks the deaths that were looked up.
@@ -59,7 +61,7 @@ void Burst::extend(Streak& streak, Time now) const {
 Time Burst::calm_at(const Streak& streak) const {
   const Duration lull = quiet_ / kLullsInAQuietTime;
   if (streak.publications == 0)
-    return streak.last + std::min(beat_time_, lull) / kFirstLullsInABeat;
+    return streak.last + std::min(beat_time_ / kFirstLullsInABeat, lull / kFirstLullsInALull);
   return streak.last + (streak.publications == 1 ? lull : quiet_);
 }
 

@@ -79,19 +79,20 @@ TEST_F(Bursts, ACrashLoopIsPublishedJustAfterADeathAndWithinTheLimit) {
 }
 
 TEST_F(Bursts, DeathsAQuarterOfABeatApartShareTheFirstVersion) {
-  burst_.note_beat(8ms);
+  burst_.note_beat(800us);
   die(0ms, 1001);
   EXPECT_FALSE(take(0ms));
-  die(1ms, 1002);
-  EXPECT_EQ(burst_.deadline(kStart + 1ms), kStart + 3ms);
-  EXPECT_EQ(take(3ms), (Ids{1001, 1002}));
+  die(100us, 1002);
+  EXPECT_EQ(burst_.deadline(kStart + 100us), kStart + 300us);
+  EXPECT_EQ(take(300us), (Ids{1001, 1002}));
   EXPECT_EQ(burst_.taken_since(), kStart);
 }
 
-TEST_F(Bursts, ASlowBeatHoldsAFirstDeathForUnderThreeMilliseconds) {
+TEST_F(Bursts, ASlowBeatHoldsAFirstDeathForOneMillisecond) {
   burst_.note_beat(400ms);
   die(0ms, 1001);
-  EXPECT_EQ(take(2500us), Ids{1001});
+  EXPECT_FALSE(take(999us));
+  EXPECT_EQ(take(1ms), Ids{1001});
 }
 
 TEST_F(Bursts, ACrowdThatDiesAtOnceGoesOutAtOnce) {
