@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kLeastWait = std::chrono::milliseconds(2);
 constexpr Duration kLongestWait = std::chrono::milliseconds(8);
 constexpr int kWaitsWithoutLoss = 8;
+// A little over the time for which Linux puts an acknowledgement off.
+constexpr Duration kDelayedAcknowledgement = std::chrono::milliseconds(45);
 constexpr size_t kPacketHeaderBytes = 28 + Datagram::kHeaderBytes;  // with those of IP and UDP
 
 }  // namespace
@@ -17,6 +19,14 @@ std::optional<Duration> LossMemory::wait_for(Time now, Haste haste) const {
   const Duration wait = std::clamp(beat_time_, kLeastWait, kLongestWait);
   if (now < std::max(seen_until_, reported_until_)) return wait;
   return haste == Haste::kAlways ? std::optional(kWaitsWithoutLoss * wait) : std::nullopt;
+}
+
+// Prompt acknowledgements add three packets to a leaf's five in a repair, and a wait that outlasts
+// TCP's own delay needs none.
+FrameKind LossMemory::kind_for(Time now, Haste haste) const {
+  const std::optional<Duration> wait = wait_for(now, haste);
+  if (!wait || *wait > kDelayedAcknowledgement) return FrameKind::kPlain;
+  return has_seen_loss(now) ? FrameKind::kWatchedAfterLoss : FrameKind::kWatched;
 }
 
 void Copier::wrote(std::string_view bytes) {

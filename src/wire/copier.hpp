@@ -3,6 +3,7 @@
 #pragma once
 
 #include "wire/datagram.hpp"
+#include "wire/frames.hpp"
 
 namespace pset {
 
@@ -29,6 +30,8 @@ class LossMemory {
   [[nodiscard]] bool has_seen_loss(Time now) const { return now < seen_until_; }
   // How long such a message may go unacknowledged. Nothing if it is not to be watched.
   [[nodiscard]] std::optional<Duration> wait_for(Time now, Haste haste) const;
+  // What its frame asks of the peer.
+  [[nodiscard]] FrameKind kind_for(Time now, Haste haste) const;
 
  private:
   Time seen_until_{};

@@ -142,12 +142,8 @@ void Link::on_error(int error) {
 void Link::send(std::string_view body, Time now, Haste haste) {
   const bool had_output = !channel_.output().empty();
   if (now >= survey_at_) survey_path(now);
-  FrameKind kind = FrameKind::kPlain;
-  if (const LossMemory& losses = owner_.losses(); losses.wait_for(now, haste)) {
-    kind = losses.has_seen_loss(now) ? FrameKind::kWatchedAfterLoss : FrameKind::kWatched;
-    haste_ = std::max(haste_, haste);
-  }
-  channel_.send(body, kind);
+  if (owner_.losses().wait_for(now, haste)) haste_ = std::max(haste_, haste);
+  channel_.send(body, owner_.losses().kind_for(now, haste));
   active_ = now;
   if (!had_output) owner_.on_changed(*this);
 }

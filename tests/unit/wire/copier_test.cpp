@@ -119,6 +119,20 @@ TEST(LossMemories, SlowBeatsLengthenTheWaitUpToALimit) {
   EXPECT_EQ(memory.wait_for(now, Haste::kAlways), 8ms);
 }
 
+TEST(LossMemories, OnlyAWaitUnderTcpsOwnDelayAsksForAPromptAcknowledgement) {
+  const Time now(1h);
+  LossMemory memory;
+  memory.note_beat_time(5ms);
+  EXPECT_EQ(memory.kind_for(now, Haste::kAlways), FrameKind::kWatched);
+  EXPECT_EQ(memory.kind_for(now, Haste::kUnderLoss), FrameKind::kPlain);
+  memory.note_beat_time(6ms);
+  EXPECT_EQ(memory.kind_for(now, Haste::kAlways), FrameKind::kPlain);
+  memory.note_report(now);
+  EXPECT_EQ(memory.kind_for(now, Haste::kAlways), FrameKind::kWatched);
+  memory.note_loss(now);
+  EXPECT_EQ(memory.kind_for(now, Haste::kAlways), FrameKind::kWatchedAfterLoss);
+}
+
 TEST(LossMemories, APeersReportShortensTheWaitAndIsNotPassedOn) {
   const Time now(1h);
   LossMemory memory;
