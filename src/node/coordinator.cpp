@@ -166,6 +166,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
   release_deaths(now);
   evict_retired();
   give_up_on_supervisors(now);
+  if (bulk_from_ == kNever) hold_bulk(now);
 
   const bool turn = now >= bulk_after() && !planner_->has_deaths() &&
                     scheduler_.take_turn(now, now >= planner_->deadline());
@@ -177,6 +178,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
   Batch batch =
       planner_->plan({index, now, time, silence.late(), turn ? scheduler_.epochs() : 0, unready()});
   repair_timer_.note(now, batch);
+  if (next_entry_.empty() && !batch.changes.empty()) bulk_from_ = kNever;
   std::optional<Alarm> alarm =
       next_entry_.add(now + longest_wait_for_arrivals(), index, wall_time, std::move(batch));
   const size_t left = planner_->waiting_changes();
@@ -192,7 +194,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
                          .stages = repair_timer_.begin_round(now)});
     planner_->begin_round(now);
   } else if (alarm) {
-    alarm_at_ = now;
+    hold_bulk(now);
     replicator_.sound(std::move(*alarm));
   }
 }
@@ -219,12 +221,14 @@ Duration Coordinator::longest_wait_for_arrivals() const {
                   patience_.for_reply());
 }
 
-// Bulk would take the repair along, and so cost it a second round. But a member may be waiting for
-// its own change before it arrives, so bulk gives way only for about the time of a prompt repair.
-Time Coordinator::bulk_after() const {
-  if (next_entry_.empty()) return {};
-  return alarm_at_ + std::min(10 * replicator_.beat_time(), patience_.settings().beat_interval());
+// Members are told of a repair now. A round for bulk would cut their alarm short, or wake them all
+// while they arrive. But a member may be waiting for its own change before it arrives, so bulk
+// gives way only for about the time of a prompt meeting.
+void Coordinator::hold_bulk(Time now) {
+  bulk_from_ = now + std::min(10 * replicator_.beat_time(), patience_.settings().beat_interval());
 }
+
+Time Coordinator::bulk_after() const { return next_entry_.expects_meeting() ? bulk_from_ : Time(); }
 
 // A seat expires only after its processes have gone by the detector's verdict.
 std::shared_ptr<const RosterChange> Coordinator::plan_roster(Duration wall_time) {

@@ -61,6 +61,7 @@ class Coordinator {
   [[nodiscard]] Batch take_entry(Index index);
   [[nodiscard]] bool has_bulk() const { return planner_->has_bulk() || !roster_queue_.empty(); }
   [[nodiscard]] Duration longest_wait_for_arrivals() const;
+  void hold_bulk(Time now);
   [[nodiscard]] Time bulk_after() const;
   [[nodiscard]] bool has_many_applicants() const;
   void release_deaths(Time now);
@@ -84,7 +85,7 @@ class Coordinator {
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   NextEntry next_entry_;
-  Time alarm_at_{};  // the last
+  Time bulk_from_{};  // kNever until members are told of the newest entry, by alarm or commit
   RepairTimer repair_timer_;
   RosterQueue roster_queue_;
   Expiry expiry_;

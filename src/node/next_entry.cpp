@@ -1,5 +1,6 @@
 #include "node/next_entry.hpp"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/lists.hpp"
@@ -49,6 +50,9 @@ void NextEntry::note(const Arrival& arrival) {
 std::optional<Alarm> NextEntry::add(Time limit, Index index, Duration wall_time, Batch batch) {
   if (batch.changes.empty()) return std::nullopt;
   std::optional<Alarm> alarm = empty() ? foretell(index, batch) : std::nullopt;
+  expects_meeting_ = alarm.has_value();
+  const auto is_hurried = [&](const Alarm::Doomed& doomed) { return would_be_hurried(doomed.set); };
+  if (alarm && std::ranges::any_of(alarm->sets, is_hurried)) alarm.reset();
   due_ = alarm ? limit + allowance_for(*alarm, directory_.view()) : Time();
   if (empty()) {
     time_ = wall_time;
@@ -80,7 +84,7 @@ std::optional<Alarm> NextEntry::foretell(Index index, const Batch& batch) const 
   bool meeting_follows = false;
   for (const SetChange& next : change.sets) {
     const SetPointer current = directory_.view().find(next.set.name);
-    if (!current || would_be_hurried(current->id)) return std::nullopt;
+    if (!current) return std::nullopt;
     Alarm::Doomed& doomed = alarm.sets.emplace_back(Alarm::Doomed{current->id});
     bool vacant = false;
     Holes places;

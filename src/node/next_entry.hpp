@@ -32,6 +32,8 @@ class NextEntry {
   void hurry() { due_ = Time(); }
 
   [[nodiscard]] bool empty() const { return batch_.changes.empty(); }
+  // The last batch was a repair whose members are about to meet, with or without an alarm.
+  [[nodiscard]] bool expects_meeting() const { return expects_meeting_; }
   [[nodiscard]] Time deadline() const { return empty() ? kNever : due_; }
   // The entry has one time, so all of its batches must be planned for that of the first.
   [[nodiscard]] Duration time(Duration wall_time) const { return empty() ? wall_time : time_; }
@@ -54,6 +56,7 @@ class NextEntry {
   Batch batch_;
   Duration time_{};
   Time due_{};
+  bool expects_meeting_ = false;
 };
 
 }  // namespace pset

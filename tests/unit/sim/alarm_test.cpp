@@ -181,6 +181,26 @@ TEST_F(Alarms, AnOnlookersChangeGivesWayToPromptMembers) {
   EXPECT_TRUE(answered_at_once(published));
 }
 
+TEST_F(Alarms, AChangeGivesWayToAMeetingThatHadNoAlarmToo) {
+  Process& onlooker = stage_.observer(stage_.coordinator());
+  repair_twice_with_a_latest_by(0);
+  ASSERT_EQ(alarms_.size(), 1);
+  const Pending published = stage_.start(onlooker, create("other"));
+  ASSERT_TRUE(stage_.eventually([&] {
+    return ranks_[0]->check({"ocean", Version(2)}) == PSET_STATE_CHANGED &&
+           ranks_[3]->check({"ocean", Version(2)}) == PSET_STATE_CHANGED;
+  }));
+  rebuild(0, 1);
+  EXPECT_EQ(stage_.finish(rebuild(3, 1)).set->id.version, Version(3));
+  EXPECT_FALSE(published->has_value());
+  EXPECT_TRUE(answered_at_once(published));
+}
+
+TEST_F(Alarms, AMemberThatPublishesBeforeItMeetsWaitsOnlyBriefly) {
+  repair_twice_with_a_latest_by(0);
+  EXPECT_TRUE(answered_at_once(stage_.start(*ranks_[0], create("other"))));
+}
+
 TEST_F(Alarms, APollByAMemberThatChecksCostsTheRepairNoRound) {
   ASSERT_EQ(ranks_[1]->check(kFirst), PSET_STATE_UNCHANGED);
   const uint64_t before = entries();
