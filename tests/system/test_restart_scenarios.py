@@ -61,7 +61,6 @@ def test_a_job_that_fills_every_core_keeps_its_limits(name):
 
 
 @whole_machine
-@pytest.mark.xfail(reason="nodes fall out of touch while the ranks start")
 def test_a_world_of_40000_ranks_starts_on_one_machine():
     with open("/proc/sys/kernel/pid_max") as most:
         if int(most.read()) < 100_000:
