@@ -46,10 +46,12 @@ An idle launcher of 128 slots went from 1.26% of a core to 0.73%, by the epoll a
 
 libpmix's maps are no smaller: [its own entries for each rank](restart-time.md#the-maps) are the cost. They are now [made only on demand](bugs/launchers-in-a-large-world.md).
 
-## At full size it does not start
+## At full size it did not start at first
 
 `bench/world/run` with 2,500 nodes of 16 and a node timeout of 5 s failed on 32 cores, in three runs each of 49eb4ba and 984b8f5. The world restarted "since a node was out of touch",
 9 or 10 times in 185 s on the later commit. The earlier one restarted 6, 1 and 9 times, and its one second world became whole. No fault was played.
 
 Up to 38,000 tasks were runnable at once; memory and process ids sufficed. The likely cause is that starting ranks starve a daemon or launcher, and that the restart repeats the load.
 A quicker start of ranks would make that worse. Stand-ins at a lower priority have not been tried.
+
+The restart was [a guess of the launcher](bugs/starved-node-restarts-the-world.md). Without it, one run on a quiet host started in 78 s, and came through a killed rank, a silent node and a rack in 33, 32 and 39 s.

@@ -59,3 +59,21 @@ It also remains for 1.5 s after an election if any seat is dead or retired, sinc
 The benchmark gives each job five faults, so most of its coordinators are lost beside such a seat.
 
 `--start-early` spends either wait inside `MPI_Init`, by holding the first fence. Its gain for a program that is slow to start was not measured.
+
+## The real hour
+
+`bench/world/hiccups --progress` ran on 2 cores, beside two spinners and mostly a second such job. The host stole CPU in bursts. No world restarted, so `--progress-limit 10s` found no false hang in steps of up to 7 s.
+
+| Build | Seconds | Hiccups, suspensions | Hiccups that stopped bystanders | Those with under 250 ms stolen |
+| --- | --- | --- | --- | --- |
+| Before the fix | 3,601 | 822, 13 | 143 | 7 |
+| After it | 2,701 | 652, 11 | 55 | 2 |
+
+Their steal differed, so the rows don't measure the fix.
+
+**The fix.** A launcher stopped its ranks once its daemon had heard no coordinator for 1 s, though peers had extended its lease. So a slow election stopped everybody.
+Now the lease must be over too. With three of five nodes paused for 1.2 node timeouts, the other two were stopped before, and are not now.
+
+**The target of no bystander is missed.** In one of the two quiet cases nearly all stopped at the ceiling, probably in an election of over 1.4 s. The other, with 220 ms stolen, was not traced.
+
+**The short lease stays, since the long one misses it too.** Side by side for 14 minutes, before the fix, 30 hiccups stopped bystanders with the long one and 40 with the short. They were not compared on a quiet host, nor after the fix.
