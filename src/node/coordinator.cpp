@@ -170,6 +170,9 @@ void Coordinator::propose(Time now, Duration wall_time) {
 
   const bool turn = now >= bulk_after() && !planner_->has_deaths() &&
                     scheduler_.take_turn(now, now >= planner_->deadline());
+  // Each repair renews the hold, so crashes in one set after another would starve all changes.
+  const Duration longest_hold = 3 * patience_.settings().beat_interval();
+  bulk_by_ = has_bulk() && !turn ? std::min(bulk_by_, now + longest_hold) : kNever;
   const Duration time = next_entry_.time(wall_time);
   auto roster = turn || has_many_applicants() ? plan_roster(time) : nullptr;
   const bool bulk = turn && (roster || planner_->has_bulk());
@@ -228,7 +231,9 @@ void Coordinator::hold_bulk(Time now) {
   bulk_from_ = now + std::min(10 * replicator_.beat_time(), patience_.settings().beat_interval());
 }
 
-Time Coordinator::bulk_after() const { return next_entry_.expects_meeting() ? bulk_from_ : Time(); }
+Time Coordinator::bulk_after() const {
+  return next_entry_.expects_meeting() ? std::min(bulk_from_, bulk_by_) : Time();
+}
 
 // A seat expires only after its processes have gone by the detector's verdict.
 std::shared_ptr<const RosterChange> Coordinator::plan_roster(Duration wall_time) {

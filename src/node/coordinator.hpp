@@ -85,7 +85,8 @@ class Coordinator {
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   NextEntry next_entry_;
-  Time bulk_from_{};  // kNever until members are told of the newest entry, by alarm or commit
+  Time bulk_by_ = kNever;  // when bulk that is waiting stops giving way
+  Time bulk_from_{};       // kNever until members are told of the newest entry, by alarm or commit
   RepairTimer repair_timer_;
   RosterQueue roster_queue_;
   Expiry expiry_;

@@ -322,5 +322,28 @@ TEST(LargeAlarms, WaitLongerForTheSlowestMember) {
   EXPECT_EQ(stage.cluster.ledger().last(), before.next());
 }
 
+TEST(ManyAlarms, StarveNoChange) {
+  constexpr uint32_t kSets = 30;
+  Layout layout;
+  for (uint32_t set = 0; set < kSets; ++set) {
+    layout.sets.push_back({fmt::format("pair{}", set), {{2 * set, 2, 1}}});
+  }
+  Stage stage({.nodes = 5, .latency = 3ms}, layout);
+  const std::vector<Process*> ranks = stage.attach_ranks(3 * kSets);
+  Process& onlooker = stage.observer(stage.coordinator());
+  for (uint32_t rank = 0; rank < 2 * kSets; ++rank) {
+    stage.start(*ranks[rank], RebuildCall{layout.sets[rank / 2].name});
+  }
+  stage.run_for(5s);
+
+  Pending published;
+  for (size_t set = 0; set < kSets; ++set) {
+    ranks[2 * set]->program().kill();
+    stage.run_for(70ms);
+    if (set == 0) published = stage.start(onlooker, create("other"));
+  }
+  EXPECT_TRUE(published->has_value());
+}
+
 }  // namespace
 }  // namespace pset::sim
