@@ -216,6 +216,9 @@ class Server {
       return check_reason(asked->reason);
     if (const auto* asked = std::get_if<SignalAsked>(&note.what)) return check_name(asked->set);
     const auto* hang = std::get_if<HangSeen>(&note.what);
+    // Launchers count each logged hang as a crash.
+    if (hang != nullptr && directory_.world().hung)
+      return fail(PSET_CONFLICT, "the world's hang is already logged");
     if (hang == nullptr || (hang->reports == directory_.world().reports && !directory_.held()))
       return {};
     return fail(PSET_CONFLICT, "the world has made progress since, or is held");
