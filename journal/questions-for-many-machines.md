@@ -18,7 +18,7 @@ One start was lost to the rig. The daemons refused a folder that anyone could wr
 That was seen on 128 machines, and never on one. Loss in the machines' tunnels is the guess. The same 128 machines, with etcd and ZooKeeper in the same run, will show it;
 each repair now records its stages, and TCP's retransmissions are counted.
 
-**Not answered, and the target was missed.** The run was of commit 959f23e beside 4e19038, with an OS process for each rank and 8.5 reads a second on each node. It took 44 core-hours.
+**The first try gave no answer.** It was of commit 959f23e beside 4e19038, with an OS process for each rank and 8.5 reads a second on each node. It took 44 core-hours.
 The hosts were busy: they stole over a quarter of the time that 28 machines wanted, and over half for seven.
 
 With 2,500 nodes both builds failed both passes that were played. Processes on the most starved machines found that their daemon did not answer, and in one pass the new build took 31 of them
@@ -34,14 +34,21 @@ With 1,250 nodes, in three passes of 20 crashes:
 | ZooKeeper | 314 | 995 | 9,100 |
 | The floor | 85 | 286 | |
 
-**So the new build is probably slower than 0.4.0 here:** its passes had medians of 372, 274 and 280, against 226 and 208. Datagram copies towards starved receivers and the quicker read waves are the suspects, but the hosts' load varied, and agents were late in half of the rounds.
+**So that build seemed slower than 0.4.0:** its passes had medians of 372, 274 and 280, against 226 and 208. Datagram copies towards starved receivers and the quicker read waves are the suspects, but the hosts' load varied, and agents were late in half of the rounds.
 The benchmark drops the stages and the retransmissions with its daemons' folders, which I should have seen before I began. Next time play `machines/loaded.toml` too, whose report has both.
+
+**The second try** was of 7b9c005 with 2,500 nodes, on twice the cores, and took 82 core-hours ([figures](../docs/real-machines.md)). No crash of 164 took over 416 ms, while 0.4.0 had one of 1,407.
+The guess of loss was not borne out: in the benchmark's crashes TCP repeated under one segment in 2,000. The time goes to the last arrival. In the slowest pass that always came from one machine, which lost 65% of its time to its host.
+So starvation is the likely cause of the old 2 s, and more cores may be why it is gone. **The target is still missed,** with a median of 0.56 of ZooKeeper's and a worst time of 1.07.
+Over both orders of turns, a crash at peak took 109 ms against 0.4.0's 120, and each build won one order. Two silent nodes of the drill took over 5 s, which is open.
 
 ## Which part makes a repair slower than in 0.4.0 on busy machines?
 
 At full size on 32 cores the two builds were level at peak. Loopback has no tunnels, and its kernel acknowledges at once however starved a daemon is.
 An imitation with tunnels and stolen time, on five cores of a busy host, failed both builds alike. So each suspect is switched off in turn on 64 machines of one core, which still give
 the tree three levels with ten nodes on a core. Every message is traced.
+
+[Neither suspect](slower-than-0.4.md) was the cause.
 
 ## Do 10,000 daemons keep every promise?
 
