@@ -116,7 +116,7 @@ Hiccups alone, about 16 in 6 s on nine daemons, give no false eviction in 30,000
 pset-sim --seeds 1-30000 --nodes 9 --faults "cut briefly" "lie to probes" "lose a fifth" "restart at once" starve stall
 ```
 
-[Performance](../docs/performance.md#the-trees-depth) has the results of `pset-sim --growth`.
+[The earlier page](figures-before-0.5.md#the-trees-depth) has the results of `pset-sim --growth`.
 
 ## A restart beside `srun` and `mpiexec`
 
