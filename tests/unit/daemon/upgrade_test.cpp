@@ -55,6 +55,27 @@ class Upgrade : public testing::Test {
     return bytes;
   }
 
+  void expect_the_job_of_format_6() {
+    const Directory& directory = node_->directory();
+    const auto members = [&](const char* name, uint64_t version) {
+      return expand(must(node_->history({name, Version(version)}))->members.runs());
+    };
+    EXPECT_EQ(members("coupled", 1), std::vector<uint32_t>({1, 2, 3}));
+    EXPECT_EQ(members("coupled", 2), std::vector<uint32_t>({1, 4, 3}));
+    EXPECT_EQ(members("all", 1), std::vector<uint32_t>({3, 1, 4}));
+    EXPECT_EQ(members("both", 1), std::vector<uint32_t>({3}));
+    EXPECT_EQ(members("rest", 1), std::vector<uint32_t>({1, 4}));
+    EXPECT_EQ(directory.view().find("all")->parents, std::vector<std::string>({"ice", "ocean"}));
+    EXPECT_EQ(directory.drained().count(), 1);
+    EXPECT_TRUE(directory.drained().test(NodeId(1)));
+    EXPECT_EQ(directory.committed_value("coupled"), 20);
+    EXPECT_EQ(directory.world().set, (SetName{"coupled", Version(2)}));
+    EXPECT_EQ(directory.world().signal_count, 2);
+    const MemoryCheckpoint kept = directory.in_memory().value_or(MemoryCheckpoint());
+    EXPECT_EQ(kept.id, (CheckpointId{Version(2), 2}));
+    EXPECT_EQ(kept.fate, MemoryCheckpoint::Fate::kCommitted);
+  }
+
   Scratch dir_;
   std::unique_ptr<DurableLog> log_;
   std::unique_ptr<Node> node_;
@@ -106,6 +127,20 @@ TEST_F(Upgrade, FromFormat5) {
   replay("format_5_log.bin", make_address(0x7fdab001, 14139));
   EXPECT_EQ(node_->directory().view().last_version("ocean"), Version(2));
   EXPECT_EQ(node_->directory().ended().value_or(End{}).reason, "every rank has exited");
+}
+
+// By psetd at commit 7c1086e, in a launched job with kept checkpoints, drains, signals and combined
+// sets. It must never be remade.
+TEST_F(Upgrade, FromFormat6) {
+  replay("format_6_log.bin", make_address(0x7f000101, default_port_for("run7")));
+  expect_the_job_of_format_6();
+}
+
+// The same job later, when a snapshot holds all of that.
+TEST_F(Upgrade, FromASnapshotOfFormat6) {
+  std::filesystem::copy(unit_folder() / "daemon" / "format_6_archive.bin", dir_.path() / "archive");
+  replay("format_6_compacted_log.bin", make_address(0x7f000101, default_port_for("run7")));
+  expect_the_job_of_format_6();
 }
 
 }  // namespace

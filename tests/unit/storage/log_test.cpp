@@ -227,10 +227,10 @@ TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   const std::string records = dir_.read("log").substr(kFileHeaderBytes);
   const std::string newer = log_format::make_file_header({kOwner, salt_, log_format::kVersion + 1});
   std::string flipped = newer;
-  flipped[8] ^= 2;  // one bit, to a version that exists
+  flipped[8] ^= 8;  // one bit, to a version that is not newer
   for (const std::string& header : {newer, flipped, newer.substr(0, 12) + "another layout"}) {
     dir_.write("log", header + records);
-    EXPECT_ERROR(open(), "format version 7");
+    EXPECT_ERROR(open(), "format version 8");
     EXPECT_EQ(dir_.read("log"), header + records);
   }
 }
