@@ -4,7 +4,6 @@
 #include <csignal>
 
 #include "base/duration.hpp"
-#include "launch/proc_files.hpp"
 
 namespace pset::launch {
 namespace {
@@ -27,8 +26,8 @@ std::string names_of(const std::vector<pid_t>& processes) {
 
 }  // namespace
 
-std::vector<pid_t> living_in(std::vector<pid_t> processes, const std::set<pid_t>& sessions) {
-  std::erase_if(processes, [&](pid_t pid) {
+Processes living_in(Processes processes, const std::set<pid_t>& sessions) {
+  std::erase_if(processes.seen, [&](pid_t pid) {
     const ProcessState state = state_of(pid);
     return state.dead || !sessions.contains(state.session);
   });

@@ -8,14 +8,14 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "launch/proc_files.hpp"
 
 namespace pset::launch {
 
 constexpr Duration kDefaultLinger = std::chrono::seconds(60);
 
 // The living among `processes` that are of those sessions, and so have not detached from them.
-[[nodiscard]] std::vector<pid_t> living_in(std::vector<pid_t> processes,
-                                           const std::set<pid_t>& sessions);
+[[nodiscard]] Processes living_in(Processes processes, const std::set<pid_t>& sessions);
 
 class Leftovers {
  public:

@@ -21,22 +21,37 @@
 namespace pset::launch {
 namespace {
 
-std::vector<pid_t> numbers_in(const std::string& folder) {
-  std::vector<pid_t> numbers;
+// Neither a stream nor std::filesystem, which throw when the process goes in mid-read.
+std::optional<std::string> read_whole(const std::string& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
+  std::array<char, 4096> buffer{};
+  ssize_t count = 0;
+  while ((count = read(file.get(), buffer.data(), buffer.size())) > 0)
+    text.append(buffer.data(), count);
+  return count == 0 ? std::optional(std::move(text)) : std::nullopt;
+}
+
+Processes numbers_in(const std::string& folder) {
   const std::unique_ptr<DIR, FreeWith<closedir>> listing(opendir(folder.c_str()));
+  Processes numbers{.is_whole = listing != nullptr};
   while (const dirent* entry = listing ? readdir(listing.get()) : nullptr) {
     if (const auto number = std::strtol(entry->d_name, nullptr, 10); number > 0) {
-      numbers.push_back(static_cast<pid_t>(number));
+      numbers.seen.push_back(static_cast<pid_t>(number));
     }
   }
   return numbers;
 }
 
-ProcessState state_in(const std::string& file) {
+ProcessState state_in(const std::string& file, pid_t thread) {
   constexpr uint64_t kExiting = 0x4 | 0x400;  // or killed by a signal, and perhaps dumping core
   constexpr uint64_t kForkedOnly = 0x40;
   const std::string text = contents_of(file);
-  if (text.empty()) return {.dying = true, .dead = true};
+  if (text.empty()) {
+    const pid_t session = getsid(thread);
+    if (is_gone(thread)) return {.dying = true, .dead = true};
+    return {.unknown = true, .session = session};
+  }
   const size_t after_name = text.rfind(')') + 1;
   const auto field = [&](int number) {  // as proc(5) counts them
     size_t start = after_name;
@@ -59,63 +74,65 @@ ProcessState state_in(const std::string& file) {
 
 }  // namespace
 
-// Neither a stream nor std::filesystem, which throw when the process goes in mid-read.
-std::string contents_of(const std::string& path) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::string text;
-  std::array<char, 4096> buffer{};
-  for (ssize_t count = 0; (count = read(file.get(), buffer.data(), buffer.size())) > 0;) {
-    text.append(buffer.data(), count);
-  }
-  return text;
-}
+std::string contents_of(const std::string& path) { return read_whole(path).value_or(""); }
+
+bool is_gone(pid_t pid) { return getsid(pid) < 0 && errno == ESRCH; }
 
 ProcessState state_of(pid_t pid) {
-  const ProcessState first = state_in(fmt::format("/proc/{}/stat", pid));
+  const ProcessState first = state_in(fmt::format("/proc/{}/stat", pid), pid);
   if (!first.dead) return first;
   // The first thread may have left the others to work on.
-  for (const pid_t thread : numbers_in(fmt::format("/proc/{}/task", pid))) {
-    const ProcessState other = state_in(fmt::format("/proc/{}/task/{}/stat", pid, thread));
+  const Processes threads = numbers_in(fmt::format("/proc/{}/task", pid));
+  if (!threads.is_whole && !is_gone(pid)) return {.unknown = true, .session = first.session};
+  for (const pid_t thread : threads) {
+    const ProcessState other = state_in(fmt::format("/proc/{}/task/{}/stat", pid, thread), thread);
     if (!other.dying) return other;
   }
   return first;
 }
 
-std::vector<pid_t> children_of(pid_t pid, Threads threads) {
-  std::vector<pid_t> children;
-  for (const pid_t thread : threads == Threads::kFirst
-                                ? std::vector{pid}
-                                : numbers_in(fmt::format("/proc/{}/task", pid))) {
-    std::istringstream list(contents_of(fmt::format("/proc/{}/task/{}/children", pid, thread)));
-    for (pid_t child = 0; list >> child;) children.push_back(child);
+Processes children_of(pid_t pid, Threads threads) {
+  if (pid == 0) return {};
+  const Processes parents =
+      threads == Threads::kFirst ? Processes{{pid}} : numbers_in(fmt::format("/proc/{}/task", pid));
+  Processes children{.is_whole = parents.is_whole || is_gone(pid)};
+  for (const pid_t thread : parents) {
+    const auto text = read_whole(fmt::format("/proc/{}/task/{}/children", pid, thread));
+    if (!text && !is_gone(thread)) children.is_whole = false;
+    std::istringstream list(text.value_or(""));
+    for (pid_t child = 0; list >> child;) children.seen.push_back(child);
   }
   return children;
 }
 
-std::vector<pid_t> family_of(pid_t pid, Threads threads) {
-  std::vector<pid_t> family{pid};
+Processes family_of(pid_t pid, Threads threads) {
+  Processes family{{pid}};
   std::set<pid_t> seen{pid};
   const auto add_children = [&](pid_t parent) {
-    for (const pid_t child : children_of(parent, threads)) {
-      if (seen.insert(child).second) family.push_back(child);
+    const Processes children = children_of(parent, threads);
+    family.is_whole = family.is_whole && children.is_whole;
+    for (const pid_t child : children) {
+      if (seen.insert(child).second) family.seen.push_back(child);
     }
   };
   add_children(pid);
-  for (size_t next = 1; next < family.size(); ++next) {
-    add_children(family[next]);
+  for (size_t next = 1; next < family.seen.size(); ++next) {
+    add_children(family.seen[next]);
     // A subreaper may have adopted those whose parent has died during the walk.
-    if (next + 1 == family.size()) add_children(pid);
+    if (next + 1 == family.seen.size()) add_children(pid);
   }
   return family;
 }
 
-void signal_descendants(pid_t pid, int signal) {
-  for (const pid_t member : family_of(pid)) {
+bool signal_descendants(pid_t pid, int signal) {
+  const Processes family = family_of(pid);
+  for (const pid_t member : family) {
     if (member != pid) kill(member, signal);
   }
+  return family.is_whole;
 }
 
-std::vector<pid_t> all_processes() { return numbers_in("/proc"); }
+Processes all_processes() { return numbers_in("/proc"); }
 
 // Reads each program once.
 bool has_mpi_linked_in(pid_t pid) {

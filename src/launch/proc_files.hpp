@@ -1,4 +1,7 @@
 // What /proc says of processes. One that is gone has no children.
+//
+// A look can fail: we may have no descriptor left, or `hidepid` may hide a process of our own. So
+// each answer is yes, no or unknown. Unknown must be tried again, and never taken for an end.
 #pragma once
 
 #include <sys/types.h>
@@ -9,7 +12,9 @@
 
 namespace pset::launch {
 
+// Each flag is true only if it is known to be.
 struct ProcessState {
+  bool unknown = false;  // it has not been reaped, and only its session can be told
   bool stopped = false;  // by a signal, and not by a debugger
   bool dying = false;    // or dead
   bool dead = false;     // reaped or not
@@ -21,17 +26,29 @@ struct ProcessState {
   int wait_status = 0;   // of one that is dying; 0 if that is hidden or not yet settled
 };
 
+struct Processes {
+  std::vector<pid_t> seen;
+  bool is_whole = true;  // or else there may be others
+
+  [[nodiscard]] bool is_none() const { return is_whole && seen.empty(); }
+  [[nodiscard]] auto begin() const { return seen.begin(); }
+  [[nodiscard]] auto end() const { return seen.end(); }
+};
+
 // Whose children count. Each thread costs a file, and a node's ranks may have thousands.
 enum class Threads : uint8_t { kAll, kFirst };
 
 // As much as can be read.
 [[nodiscard]] std::string contents_of(const std::string& path);
+// Its parent has reaped it. This look needs no file, and can't fail.
+[[nodiscard]] bool is_gone(pid_t pid);
 [[nodiscard]] ProcessState state_of(pid_t pid);
-[[nodiscard]] std::vector<pid_t> children_of(pid_t pid, Threads threads = Threads::kAll);
+[[nodiscard]] Processes children_of(pid_t pid, Threads threads = Threads::kAll);
 // The process, and then all its descendants.
-[[nodiscard]] std::vector<pid_t> family_of(pid_t pid, Threads threads = Threads::kAll);
-void signal_descendants(pid_t pid, int signal);
-[[nodiscard]] std::vector<pid_t> all_processes();
+[[nodiscard]] Processes family_of(pid_t pid, Threads threads = Threads::kAll);
+// False if it may have missed some.
+bool signal_descendants(pid_t pid, int signal);
+[[nodiscard]] Processes all_processes();
 // Statically, so that a preloaded library does not see its MPI_Init.
 [[nodiscard]] bool has_mpi_linked_in(pid_t pid);
 

@@ -80,7 +80,7 @@ void Ranks::signal(int signal) {
   if (!pauses) owe_to_starting(signal);
   // By group, so that no process that is being forked misses it, and none gets it twice.
   std::set<pid_t> groups;
-  std::vector<pid_t> asked = asks ? attached(all_below()) : std::vector<pid_t>();
+  std::vector<pid_t> asked = asks ? attached(all_below()).seen : std::vector<pid_t>();
   for (Rank& rank : ranks_) {
     if (rank.is_spared) continue;
     groups.insert(rank.pid);
@@ -208,11 +208,11 @@ std::vector<Ranks::Ended> Ranks::collect(Time now) {
 
 // A rank that has exited without MPI may have left its program in the background.
 Duration Ranks::time_for_a_program_to_show() const {
-  const std::vector<pid_t> children = children_of(warden_pid());
-  std::set<pid_t> orphans(children.begin(), children.end());
-  for (const Rank& rank : ranks_) orphans.erase(rank.pid);
-  if (orphans.empty()) return {};
-  return attached({orphans.begin(), orphans.end()}).empty() ? kTimeToLoad : plan_.linger;
+  const std::optional<pid_t> warden = warden_pid();
+  Processes orphans = warden ? children_of(*warden) : Processes{.is_whole = false};
+  for (const Rank& rank : ranks_) std::erase(orphans.seen, rank.pid);
+  if (orphans.is_none()) return {};
+  return attached(orphans).is_none() ? kTimeToLoad : plan_.linger;
 }
 
 // A failure has the world killed, and its message may still be on its way through a `tee`.
@@ -220,10 +220,10 @@ bool Ranks::awaits_last_words(const std::vector<Ended>& failures) {
   if (failures.empty()) return false;
   std::set<pid_t> groups;
   for (const Ended& failure : failures) groups.insert(ranks_[failure.position].group);
-  std::vector<pid_t> left = attached(all_below());
-  std::erase_if(left, [&](pid_t pid) { return !groups.contains(getpgid(pid)); });
-  linger(left, false);  // the world may yet be restarted, and then nothing is lost
-  return !left.empty() && !leftovers_.has_killed();
+  Processes left = attached(all_below());
+  std::erase_if(left.seen, [&](pid_t pid) { return !groups.contains(getpgid(pid)); });
+  linger(left.seen, false);  // the world may yet be restarted, and then nothing is lost
+  return !left.is_none() && !leftovers_.has_killed();
 }
 
 void Ranks::linger(const std::vector<pid_t>& left, bool is_clean_end) {
@@ -308,17 +308,20 @@ void Ranks::note_lost_warden() {
   }
 }
 
-pid_t Ranks::warden_pid() const {
+std::optional<pid_t> Ranks::warden_pid() const {
   if (!warden_->wake()) return 0;  // the backstop's id may be another's
-  for (const pid_t child : children_of(warden_->pid())) {
+  const Processes children = children_of(warden_->pid());
+  for (const pid_t child : children) {
     if (getpgid(child) == warden_->pid() && !state_of(child).dying) return child;
   }
-  return 0;
+  return children.is_whole ? std::optional(0) : std::nullopt;
 }
 
-std::vector<pid_t> Ranks::all_below() const {
-  const std::vector<pid_t> family = family_of(warden_pid());
-  std::vector<pid_t> below(family.begin() + 1, family.end());
+Processes Ranks::all_below() const {
+  const std::optional<pid_t> warden = warden_pid();
+  if (!warden) return {.is_whole = false};
+  Processes below = family_of(*warden);
+  std::erase(below.seen, *warden);
   for (const Rank& rank : ranks_) {
     if (!rank.is_spared) continue;
     // By group, since a process that is orphaned meanwhile leaves its family.
@@ -327,12 +330,12 @@ std::vector<pid_t> Ranks::all_below() const {
     if (rank.pid != 0) roots.push_back(rank.pid);
     for (const pid_t root : roots)
       std::ranges::transform(family_of(root), std::inserter(groups, groups.end()), getpgid);
-    std::erase_if(below, [&](pid_t pid) { return groups.contains(getpgid(pid)); });
+    std::erase_if(below.seen, [&](pid_t pid) { return groups.contains(getpgid(pid)); });
   }
   return below;
 }
 
-std::vector<pid_t> Ranks::attached(std::vector<pid_t> processes) const {
+Processes Ranks::attached(Processes processes) const {
   return living_in(std::move(processes), {warden_->pid()});
 }
 
@@ -343,27 +346,28 @@ bool Ranks::clear() {
   };
   if (answered_ < started_ || std::ranges::any_of(started, runs)) return false;
   if (!killing_) {
-    std::vector<pid_t> left = attached(all_below());
+    Processes left = attached(all_below());
     // The last one may have forked and exited between the walk and the look at it.
-    if (left.empty()) left = attached(all_below());
-    if (!asked_) linger(left, true);
-    if (!left.empty()) return false;
+    if (left.is_none()) left = attached(all_below());
+    if (!asked_) linger(left.seen, true);
+    if (!left.is_none()) return false;
   }
   const auto is_awaited = [](const Rank& rank) { return !rank.is_over && !rank.is_spared; };
   if (std::ranges::any_of(started, is_awaited)) return false;
   if (std::ranges::any_of(started, &Rank::is_spared)) {
-    if (all_below().empty()) return true;
+    if (all_below().is_none()) return true;
     signal(SIGKILL);
     return false;
   }
   if (!warden_->connection().is_open()) {
     if (strays_.empty()) return true;
-    const std::vector<pid_t> left = living_in(all_processes(), strays_);
+    const Processes left = living_in(all_processes(), strays_);
     for (const pid_t pid : left) kill(pid, SIGKILL);
-    return left.empty();
+    return left.is_none();
   }
   reports_ = {};  // or what has detached would wait for us to read its reports
-  if (!killing_) return warden_pid() != 0;  // or the leftovers have not finished, but been killed
+  // Without a warden the leftovers have not finished, but been killed.
+  if (!killing_) return warden_pid().value_or(0) != 0;
   dismiss_warden();
   return false;
 }
@@ -391,7 +395,7 @@ Ranks::Look Ranks::look_at(Rank& rank, bool is_silent, Time now, Duration elapse
   std::map<pid_t, ProcessState> states = rank.program.look(now);
   if (rank.pid != 0 && !states.contains(rank.pid)) {
     for (const pid_t pid :
-         states.empty() ? family_of(rank.pid, Threads::kFirst) : std::vector{rank.pid})
+         states.empty() ? family_of(rank.pid, Threads::kFirst).seen : std::vector{rank.pid})
       states[pid] = state_of(pid);
   }
   bool stopped = false;

@@ -100,11 +100,11 @@ class Ranks {
   void note_lost_warden();
   void give_warnings(Rank& rank);
   [[nodiscard]] static Look look_at(Rank& rank, bool is_silent, Time now, Duration elapsed);
-  // 0 if it has died. `warden_` has the backstop's.
-  [[nodiscard]] pid_t warden_pid() const;
+  // 0 if it has died, and nothing if that is unknown. `warden_` has the backstop's.
+  [[nodiscard]] std::optional<pid_t> warden_pid() const;
   // But for the spared ranks' processes.
-  [[nodiscard]] std::vector<pid_t> all_below() const;
-  [[nodiscard]] std::vector<pid_t> attached(std::vector<pid_t> processes) const;
+  [[nodiscard]] Processes all_below() const;
+  [[nodiscard]] Processes attached(Processes processes) const;
   [[nodiscard]] Duration time_for_a_program_to_show() const;
   [[nodiscard]] bool awaits_last_words(const std::vector<Ended>& failures);
   void linger(const std::vector<pid_t>& left, bool is_clean_end);

@@ -7,9 +7,12 @@
 #include "cli/failure.hpp"
 #include "cli/run/child.hpp"
 #include "launch/environment.hpp"
+#include "launch/proc_files.hpp"
 
 namespace pset::cli {
 namespace {
+
+using launch::is_gone;
 
 std::string library_path() { return program_beside_us("pset-exits.so"); }
 
@@ -17,9 +20,6 @@ std::string exported(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
 }
-
-// A zombie is still there.
-bool is_gone(pid_t pid) { return getsid(pid) < 0; }
 
 // Thousands of ranks must leave descriptors for the daemons' sockets.
 Descriptor pidfd_if_room(pid_t pid) {

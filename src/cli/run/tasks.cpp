@@ -34,7 +34,7 @@ bool speaks_for(const Rank& rank, const Program& program) {
 std::vector<pid_t> living_programs(const Rank& rank) {
   std::set<pid_t> pids;
   for (const Program& program : rank.programs) pids.insert(program.pid);
-  return launch::living_in({pids.begin(), pids.end()}, {rank.session});
+  return launch::living_in({{pids.begin(), pids.end()}}, {rank.session}).seen;
 }
 
 bool is_our_child(pid_t pid) {
