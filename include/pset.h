@@ -152,6 +152,7 @@ pset_status pset_commit(pset_process* process, const char* name, uint64_t versio
 /* Under `pset launch --keep`: seals the files in $PSET_KEEP/next as this rank's part of checkpoint
  * `number`, and leaves that folder empty. Every rank must seal the same rising numbers. It needs no
  * attachment and no barrier, and waits only for the rank's previous checkpoint, for 10 s at most.
+ * PSET_TIMED_OUT if the ranks are too far apart: the folder is emptied, and nothing is kept. Go on.
  * PSET_BAD_ARGUMENT if the files are too large, or one is still open for writing. */
 pset_status pset_keep(int64_t number);
 

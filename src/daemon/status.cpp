@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/family.hpp"
 #include "directory/wholeness.hpp"
 
 namespace pset {
@@ -28,6 +29,18 @@ void add_agreement(admin::Status& status, NodeStatus node) {
   status.elections_won = node.elections_won;
 }
 
+std::optional<Address> keeper_on(NodeId node, const Directory& directory) {
+  const auto found = directory.keepers().find(node);
+  return found == directory.keepers().end() ? std::nullopt : std::optional(found->second);
+}
+
+bool has_launched_process(NodeId node, const Directory& directory) {
+  static const Family launchers = family_named(kLaunchersFamily);
+  return std::ranges::any_of(directory.live_processes_on(node), [&](ProcessId process) {
+    return directory.family_of(process) == launchers || directory.is_in_block(process);
+  });
+}
+
 void add_directory(admin::Status& status, const Directory& directory) {
   status.epoch = directory.view().epoch();
   status.live = directory.live_count();
@@ -36,6 +49,8 @@ void add_directory(admin::Status& status, const Directory& directory) {
   status.input = directory.input();
   status.world = directory.world();
   status.checkpoint = directory.checkpoint();
+  status.on_disk = directory.on_disk();
+  if (status.self) status.keeper = keeper_on(*status.self, directory);
   if (!directory.layout().sets.empty()) {
     admin::SlotsBefore& before = status.slots_before.emplace();
     for (const auto& [node, count] : directory.slot_counts()) {
@@ -60,9 +75,12 @@ void add_directory(admin::Status& status, const Directory& directory) {
 std::vector<admin::Seat> list_seats(const Roster& roster, const Directory& directory) {
   std::vector<admin::Seat> seats;
   for (NodeId node; node.value < roster.seats(); node = node.next()) {
+    const std::optional<Address> keeper = keeper_on(node, directory);
     seats.push_back({.host = roster.host(node),
                      .retired = !roster.voters().test(node),
-                     .processes = directory.processes().live_count_on(node)});
+                     .processes = directory.processes().live_count_on(node),
+                     .keeper = keeper,
+                     .launched = keeper && has_launched_process(node, directory)});
   }
   return seats;
 }

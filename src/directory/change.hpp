@@ -167,9 +167,10 @@ struct Change {
   std::vector<NodeSlots> slots;
   std::optional<MemoryCheckpoint> in_memory;
   std::optional<WorldNote> note;
+  std::vector<DeclareKeeper> keepers;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
-              released, ousted, surrendered, status, slots, in_memory, note)
+              released, ousted, surrendered, status, slots, in_memory, note, keepers)
 };
 
 // The job's final status, if this change gives it.

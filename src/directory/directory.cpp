@@ -160,8 +160,10 @@ void Directory::apply_values(const Change& change) {
 void Directory::apply_world(Index index, Duration time, const Change& change) {
   static const Family launchers = family_named(kLaunchersFamily);
   world_.apply(time, change);
-  if (const auto kept = checkpoint_in(change); kept && kept->set.name == world_.set.name)
+  if (const auto kept = checkpoint_in(change); kept && kept->set.name == world_.set.name) {
     checkpoint_ = {kept->value, time, index};
+    if (change.kept) on_disk_ = checkpoint_;
+  }
   for (const Met& met : change.met) {
     const SetPointer set = met.meeting == 1 ? view_.find(met.set.name) : nullptr;
     if (!set || set->members.size() == 0) continue;
@@ -185,6 +187,7 @@ Result<> Directory::apply_controls(const Change& change) {
   }
   if (change.input) input_ = change.input;
   if (change.in_memory && change.in_memory->follows(in_memory_)) in_memory_ = change.in_memory;
+  for (const auto& [address, node] : change.keepers) keepers_[node] = address;
   if (!change.drain) return {};
   const Drain& drain = *change.drain;
   if (drain.node.value >= kMaxNodes) {

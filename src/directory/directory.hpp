@@ -57,6 +57,8 @@ class Directory {
   [[nodiscard]] const Bitmap& suspects() const { return suspects_; }
   [[nodiscard]] const WorldState& world() const { return world_; }
   [[nodiscard]] const std::optional<WorldCheckpoint>& checkpoint() const { return checkpoint_; }
+  // The last of those that is not in memory. A snapshot from before log format 7 does not tell.
+  [[nodiscard]] const std::optional<WorldCheckpoint>& on_disk() const { return on_disk_; }
   // As processes are told. From then on no set changes, but the status may be provisional.
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
   // The job's one status, after which its daemons go.
@@ -68,6 +70,8 @@ class Directory {
   [[nodiscard]] const std::optional<InputMark>& input() const { return input_; }
   // The last that was committed. It may have been lost since.
   [[nodiscard]] const std::optional<MemoryCheckpoint>& in_memory() const { return in_memory_; }
+  // Each node's last DeclareKeeper.
+  [[nodiscard]] const std::map<NodeId, Address>& keepers() const { return keepers_; }
   // As launchers have declared them. It is empty once the layout's sets all exist.
   [[nodiscard]] const std::map<NodeId, uint32_t>& slot_counts() const { return slot_counts_; }
   // The last value that a meeting on this name agreed on, or that was kept for it, whether or not
@@ -151,6 +155,8 @@ class Directory {
   Bitmap suspects_;
   WorldState world_;
   std::optional<WorldCheckpoint> checkpoint_;
+  std::optional<WorldCheckpoint> on_disk_;
+  std::map<NodeId, Address> keepers_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
@@ -158,7 +164,7 @@ class Directory {
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
                   disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_,
-                  blocks_, in_memory_, suspects_, world_, checkpoint_)
+                  blocks_, in_memory_, suspects_, world_, checkpoint_, on_disk_, keepers_)
 };
 
 }  // namespace pset

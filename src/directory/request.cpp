@@ -53,6 +53,7 @@ Urgency urgency_of(const Request& request) {
   return std::visit(Overloaded{[](const Attach&) { return Urgency::kComingOrGoing; },
                                [](const Leave&) { return Urgency::kComingOrGoing; },
                                [](const DeclareSlots&) { return Urgency::kComingOrGoing; },
+                               [](const DeclareKeeper&) { return Urgency::kComingOrGoing; },
                                [](const Publish&) { return Urgency::kChange; },
                                [](const Keep&) { return Urgency::kChange; },
                                [](const Reserve&) { return Urgency::kChange; },

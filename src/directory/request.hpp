@@ -126,6 +126,13 @@ struct Hold {
   PSET_FIELDS(held)
 };
 
+// The commit for which a planned move has waited.
+struct AfterCommit {
+  SetName world;  // that made it
+  bool in_memory = false;
+  PSET_FIELDS(world, in_memory)
+};
+
 // Bars some nodes' spares and replaces their members in one epoch, or lifts the bar. Unless it is
 // forced, it fails with PSET_CONFLICT if it would leave a rank vacant or a set empty.
 struct Drain {
@@ -134,9 +141,11 @@ struct Drain {
   bool forced = false;
   Bitmap others;       // more nodes; it may hold `node` too
   std::string reason;  // only if pset itself drains or frees a suspect: see Swap
+  // It fails with PSET_SUPERSEDED if that world is over, or the checkpoint would not fit the next.
+  std::optional<AfterCommit> after;
   // `node` must be below kMaxNodes.
   [[nodiscard]] Bitmap nodes() const;
-  PSET_FIELDS(node, drained, forced, others, reason)
+  PSET_FIELDS(node, drained, forced, others, reason, after)
 };
 
 // Keeps a value, such as the number of a complete checkpoint, for the meetings on this name at
@@ -167,12 +176,20 @@ struct MemoryCheckpoint {
   uint32_t ranks = 0;
   Fate fate = Fate::kCommitted;
   std::string why;  // it was dropped or lost
+  Index sealed_at;  // the log's last entry when rank 0 sealed it; if unknown, the commit's own
 
   // Whether it takes the other's place as the job's last. A repeated or late request does not.
   [[nodiscard]] bool follows(const std::optional<MemoryCheckpoint>& last) const {
     return fate != Fate::kDropped && (!last || std::tie(id, fate) > std::tie(last->id, last->fate));
   }
-  PSET_FIELDS(world, id, ranks, fate, why)
+  PSET_FIELDS(world, id, ranks, fate, why, sealed_at)
+};
+
+// Where a node's launcher serves its copies of those checkpoints, whether or not it is in a world.
+struct DeclareKeeper {
+  Address address;
+  NodeId node;  // the coordinator fills this in
+  PSET_FIELDS(address, node)
 };
 
 // The word of an operator or a scheduler. The nodes' processes go in one epoch, ahead of all
@@ -289,7 +306,8 @@ struct Request {
   NodeId node;       // where it came from; the node fills this in
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
-               Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint, WorldNote, Swap>
+               Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint, WorldNote, Swap,
+               DeclareKeeper>
       action;
   PSET_FIELDS(id, base, node, author, action)
 };

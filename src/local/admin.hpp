@@ -51,7 +51,7 @@ struct ForceRecovery {};
 // Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
 struct Submit {
   std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput, DeclareSlots, MemoryCheckpoint,
-               WorldNote, Swap>
+               WorldNote, Swap, DeclareKeeper>
       action;
   Duration patience{};  // for slow disks: it waits so long for the outcome, while it has a quorum
   PSET_FIELDS(action, patience)
@@ -74,7 +74,10 @@ struct Seat {
   Host host;
   bool retired = false;
   uint32_t processes = 0;  // live ones, spares included
-  PSET_FIELDS(host, retired, processes)
+  // Its last DeclareKeeper, and then whether a launcher's slot or rank is among those processes.
+  std::optional<Address> keeper;
+  bool launched = false;
+  PSET_FIELDS(host, retired, processes, keeper, launched)
 };
 
 // Since the daemon's OS process started.
@@ -157,6 +160,8 @@ struct Status {
   std::optional<MemoryCheckpoint> in_memory;
   WorldState world;
   std::optional<WorldCheckpoint> checkpoint;
+  std::optional<WorldCheckpoint> on_disk;
+  std::optional<Address> keeper;            // as in this node's Seat
   std::optional<SlotsBefore> slots_before;  // until the layout's sets all exist
 
   std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
@@ -169,7 +174,7 @@ struct Status {
               ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
               since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
               input, stays_for_ranks, ending, supervised, slots_before, in_memory, world,
-              checkpoint)
+              checkpoint, on_disk, keeper)
 };
 
 struct Failure {

@@ -57,6 +57,7 @@ void merge(Change& change, Change& part) {
   if (part.input) change.input = part.input;
   move_onto(change.released, part.released);
   move_onto(change.slots, part.slots);
+  move_onto(change.keepers, part.keepers);
   if (part.origin) change.origin = part.origin;
   if (part.values_stay) change.values_stay = part.values_stay;
   move_onto(change.emptied, part.emptied);

@@ -185,10 +185,20 @@ class Server {
     return {};
   }
 
+  [[nodiscard]] Result<> check_after(const AfterCommit& commit, const Bitmap& drained) const {
+    bool shrinks = false;
+    drained.for_each([&](NodeId node) { shrinks = shrinks || would_shrink(node, directory_); });
+    if (shrinks && commit.in_memory)
+      return fail(PSET_SUPERSEDED, "a set would shrink, and lose the checkpoint in memory");
+    return check_current(commit.world);
+  }
+
   Result<> carry_out(const Request& /*request*/, const Drain& drain) {
     if (drain.node.value >= kMaxNodes) {
       return fail(PSET_BAD_ARGUMENT, "there is no node {}", drain.node.value);
     }
+    if (Result<> fit = drain.after ? check_after(*drain.after, drain.nodes()) : Result<>(); !fit)
+      return fit;
     if (drain.drained && !drain.forced) {
       Result<> harmless = check_drain(drain.nodes(), directory_, state_.startup,
                                       batch_.spare_picker(), moment_.wall_time, batch_.spent());
@@ -266,13 +276,19 @@ class Server {
     return {};
   }
 
-  Result<> carry_out(const Request& /*request*/, const MemoryCheckpoint& checkpoint) {
+  Result<> carry_out(const Request& /*request*/, MemoryCheckpoint checkpoint) {
+    if (checkpoint.sealed_at == Index()) checkpoint.sealed_at = moment_.index;
     return check_current(checkpoint.world).map([&] {
       if (checkpoint.fate == MemoryCheckpoint::Fate::kDropped ||
           checkpoint.follows(directory_.in_memory())) {
         batch_.writer().add({.in_memory = checkpoint});
       }
     });
+  }
+
+  Result<> carry_out(const Request& request, const DeclareKeeper& keeper) {
+    batch_.writer().add({.keepers = {{keeper.address, request.node}}});
+    return {};
   }
 
   Result<> carry_out(const Request& request, const DeclareSlots& slots) {

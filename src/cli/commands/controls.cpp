@@ -85,11 +85,18 @@ class Target {
 
 int drain(const Context& context, const NodesOptions& options) {
   Target target(context, options);
-  options.move.await_checkpoint(context.dir, target.nodes());
-  const Drain request{target.list()[0], !options.undo, options.force, target.nodes()};
-  const admin::Status& status = target.ask(admin::Submit{request});
-  target.report({{"drained", ranges_of(status.drained)}}, options.undo ? "undrained" : "drained");
-  return kExitOk;
+  Drain request{target.list()[0], !options.undo, options.force, target.nodes()};
+  while (true) {
+    request.after = options.move.await_checkpoint(context.dir, target.nodes());
+    try {
+      const Bitmap& drained = target.ask(admin::Submit{request}).drained;
+      target.report({{"drained", ranges_of(drained)}}, options.undo ? "undrained" : "drained");
+      return kExitOk;
+    } catch (const Failure& failure) {
+      if (!request.after || failure.status() != PSET_SUPERSEDED) throw;
+      progress(fmt::format("{}, so this move waits for the next checkpoint", failure.what()));
+    }
+  }
 }
 
 int dead(const Context& context, const NodesOptions& options) {

@@ -5,7 +5,6 @@
 
 #include "base/duration.hpp"
 #include "cli/daemons.hpp"
-#include "cli/history/job_log.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
 #include "client/handles.hpp"
@@ -65,11 +64,12 @@ int signal_ranks(const Context& context, const SignalOptions& options) {
   return kExitOk;
 }
 
-Index last_commit(const admin::Status& status) {
-  return status.checkpoint.value_or(WorldCheckpoint()).index;
+Index index_of(const std::optional<WorldCheckpoint>& commit) {
+  return commit.value_or(WorldCheckpoint()).index;
 }
 
-// Its two copies are on two of the world's nodes, and fit no world in which a set has shrunk.
+// Drained nodes may be switched off at once, so one of its two copies must be elsewhere. It fits no
+// world in which a set has shrunk.
 bool outlives_in_memory(const Bitmap& drained, Observer& observer, const std::string& world) {
   if (drained.count() != 1) return false;
   const ViewHandle view = observer.latest();
@@ -84,18 +84,6 @@ bool outlives_in_memory(const Bitmap& drained, Observer& observer, const std::st
          !std::ranges::all_of(members_of(*set_in(*view, world)), goes);
 }
 
-// Reads on from `read`, since a daemon's status has only the last commit of either kind.
-bool finds_commit_on_disk(const std::filesystem::path& dir, Index& read) {
-  JobLog log(dir);
-  while (const std::optional<IndexedEntry> next = log.after(read)) {
-    read = next->index;
-    for (const Change& change : JobLog::batch_of(*next->entry).changes) {
-      if (change.kept) return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 void PlannedMove::add_flags(CLI::App& app) {
@@ -107,24 +95,28 @@ void PlannedMove::add_flags(CLI::App& app) {
       ->needs(after);
 }
 
-void PlannedMove::await_checkpoint(const std::filesystem::path& dir, const Bitmap& drained) const {
-  if (!asked_) return;
+std::optional<AfterCommit> PlannedMove::await_checkpoint(const std::filesystem::path& dir,
+                                                         const Bitmap& drained) const {
+  if (!asked_) return std::nullopt;
   const int warning = signal_ ? parse_warning(*signal_) : 0;
   const Daemon daemon = find_job(dir);
+  std::ignore = last_world(daemon.status);  // fails without one
   Observer observer(daemon);
-  const bool memory_serves = outlives_in_memory(drained, observer, last_world(daemon.status).name);
   std::ignore = observer.latest();  // or an old commit could pass for the next
   bool told = false;
-  Index before = must(admin::call(daemon.dir, admin::GetStatus{})).applied;
-  const Time deadline = current_time() + timeout_;
+  Index seen = must(admin::call(daemon.dir, admin::GetStatus{})).applied;
+  const Time deadline = began_ + timeout_;
   for (SetName warned; current_time() < deadline; std::this_thread::sleep_for(kCheckpointPoll)) {
     const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{}));
-    if (last_commit(status) > before) {
-      if (memory_serves || !status.in_memory || finds_commit_on_disk(daemon.dir, before)) return;
+    const SetName& world = last_world(status);
+    if (index_of(status.on_disk) > seen) return AfterCommit{world};
+    if (status.in_memory && index_of(status.checkpoint) > seen) {
+      seen = index_of(status.checkpoint);
+      if (outlives_in_memory(drained, observer, world.name))
+        return AfterCommit{status.in_memory->world, true};
       if (!std::exchange(told, true))
         progress("this move could lose a checkpoint in memory, so it waits for one on disk");
     }
-    const SetName& world = last_world(status);
     // A fault may take the world that was warned, and then its successor is.
     if (warning == 0 || !status.world.current || world == warned) continue;
     const Result<admin::Status> sent = send(daemon, {world, SignalAsked{warning, world.name}});

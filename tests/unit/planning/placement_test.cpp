@@ -121,6 +121,15 @@ TEST_F(Placement, ADrainedNodeMovesWhole) {
   EXPECT_THAT(nodes_of({4, 5, 6, 7}), Each(3));
 }
 
+TEST_F(Placement, OnlyOnePlannedDrainCanRelyOnACommit) {
+  add_spares({3, 4}, 8);
+  const AfterCommit commit{job.view().find("world")->id, true};
+  EXPECT_THAT(job.ask(Drain{.node = NodeId(1), .after = commit}), IsOk());
+  EXPECT_THAT(job.ask(Drain{.node = NodeId(2), .after = commit}),
+              IsRefused(PSET_SUPERSEDED, "world@1 is no longer current"));
+  EXPECT_FALSE(job.directory.drained().test(NodeId(2)));
+}
+
 TEST_F(Placement, ABrokenSpareNodeIsTriedOnce) {
   add_spares({3, 4, 5}, 8);
   crash(1);
