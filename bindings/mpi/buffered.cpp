@@ -1,5 +1,6 @@
 #include "buffered.hpp"
 
+#include <algorithm>
 #include <mutex>
 #include <optional>
 #include <unordered_map>
@@ -81,6 +82,12 @@ bool is_buffer_held() {
   });
   any_holder = !holders.empty();
   return is_held;
+}
+
+bool is_sending_buffered() {
+  const std::scoped_lock lock(mutex);
+  return std::ranges::any_of(
+      holders, [](const auto& holder) { return !is_revoked(fields_of(holder.first).comm); });
 }
 
 }  // namespace pset::mpi

@@ -19,4 +19,7 @@ int begin_buffered(size_t count, MPI_Datatype type, int peer, const MPI_Request*
 // Whether a send on a revoked communicator still has a part of the buffer.
 bool is_buffer_held();
 
+// Whether a send is under way that can still arrive.
+bool is_sending_buffered();
+
 }  // namespace pset::mpi

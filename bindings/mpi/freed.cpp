@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "internals.hpp"
+#include "transfers.hpp"
 
 namespace pset::mpi {
 namespace {
@@ -35,6 +36,14 @@ bool is_any_freed_open() {
   sweep();
   return std::any_of(kept.begin(), kept.end(),
                      [](MPI_Request request) { return is_revoked(fields_of(request).comm); });
+}
+
+bool is_sending_freed() {
+  const std::scoped_lock lock(mutex);
+  sweep();
+  return std::ranges::any_of(kept, [](MPI_Request request) {
+    return !is_receive(request) && !is_revoked(fields_of(request).comm);
+  });
 }
 
 }  // namespace pset::mpi

@@ -13,4 +13,7 @@ void keep_freed(MPI_Request request);
 // Whether one of a revoked communicator can still touch its buffer.
 bool is_any_freed_open();
 
+// Whether a send is under way that can still arrive.
+bool is_sending_freed();
+
 }  // namespace pset::mpi

@@ -1,6 +1,7 @@
 #include "launcher.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <cstddef>
@@ -11,6 +12,14 @@
 #include "local/progress_marks.hpp"
 
 namespace pset::mpi {
+namespace {
+
+bool is_launchers(const Set& set) {
+  const char* const launched = std::getenv("PSET_SET");
+  return launched != nullptr && set.name() == std::string(launched);
+}
+
+}  // namespace
 
 void tell_launcher_of_work(bool at_work) {
   const char* const path = std::getenv(kProgressVariable);
@@ -22,12 +31,21 @@ void tell_launcher_of_work(bool at_work) {
   std::ignore = ::pwrite(marks, &at_work, sizeof at_work, static_cast<off_t>(offset));
 }
 
+void reserve_world_variables() {
+  for (const char* name : {"PSET_WORLD_JOB", "PSET_VERSION", "PSET_STAMP"}) ::setenv(name, "", 1);
+}
+
+void export_world(uint64_t job, const Set& whole) {
+  ::setenv("PSET_STAMP", fmt::format("{:016x}", whole.stamp()).c_str(), 1);
+  if (!is_launchers(whole)) return;
+  ::setenv("PSET_WORLD_JOB", std::to_string(job).c_str(), 1);
+  ::setenv("PSET_VERSION", std::to_string(whole.version()).c_str(), 1);
+}
+
 std::optional<int64_t> enter_keep_folder(const Set& whole, uint32_t rank) {
   namespace fs = std::filesystem;
   const char* const variable = std::getenv("PSET_KEEP");
-  const char* const launched = std::getenv("PSET_SET");
-  if (variable == nullptr || launched == nullptr || whole.name() != std::string(launched))
-    return PSET_NO_VALUE;
+  if (variable == nullptr || !is_launchers(whole)) return PSET_NO_VALUE;
   const fs::path link = variable;
   const fs::path homes = keep_folders::homes_in(link.parent_path(), whole.version());
   std::error_code missing;

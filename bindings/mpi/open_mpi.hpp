@@ -46,8 +46,12 @@ void call_after_idup(MPI_Request (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Req
 // If `hook` returns false, the communicator only loses its attributes, and seems to be freed.
 // `keep` gets it once that has succeeded.
 void ask_before_freeing(bool (*hook)(MPI_Comm comm), void (*keep)(MPI_Comm comm));
+// Runs their callbacks, newest first, until one fails. Returns MPI's code.
+int delete_attributes(MPI_Comm comm);
 // Each request that is open on it adds one.
 int count_references(MPI_Comm comm);
+// As with exit(), it is the code's low byte, but an abort never looks like a success.
+inline int status_of_abort(int code) { return (code & 0xff) == 0 ? 1 : code & 0xff; }
 // For MPI_Abort, and for a fatal error.
 void call_before_abort(void (*hook)(int code));
 

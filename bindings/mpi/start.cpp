@@ -10,14 +10,19 @@
 #include "buffered.hpp"
 #include "derived.hpp"
 #include "files.hpp"
+#include "fortran_waits.hpp"
+#include "freed.hpp"
 #include "idup_tags.hpp"
 #include "internals.hpp"
+#include "launcher.hpp"
 #include "partitioned.hpp"
 #include "refusal.hpp"
 #include "transfers.hpp"
 
 namespace pset::mpi {
 namespace {
+
+std::atomic<bool> finalized = false;
 
 void require_open_mpi_5() {
   std::string version(MPI_MAX_LIBRARY_VERSION_STRING, '\0');
@@ -48,6 +53,7 @@ void start_mpi() {
   tune_open_mpi();
   tune_transfers();
   tune_files();
+  reserve_world_variables();
   std::signal(SIGPIPE, SIG_IGN);
   int threads = MPI_THREAD_SINGLE;
   MPI_Init_thread(nullptr, nullptr, MPI_THREAD_MULTIPLE, &threads);
@@ -64,6 +70,7 @@ void start_mpi() {
   prepare_for_derived();
   prepare_for_partitioned();
   prepare_for_buffered();
+  prepare_for_fortran();
 }
 
 void refuse_world(MPI_Comm comm) {
@@ -76,5 +83,26 @@ void refuse_world(MPI_Comm comm) {
 
 }  // namespace pset::mpi
 
-// Open MPI's own would wait for all of MPI_COMM_WORLD.
-extern "C" [[gnu::visibility("default")]] int ompi_mpi_finalize() { return MPI_SUCCESS; }
+using namespace pset::mpi;
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+// Open MPI's own would wait for all of MPI_COMM_WORLD, and take MPI away from our threads.
+int ompi_mpi_finalize() {
+  const int error = delete_attributes(MPI_COMM_SELF);
+  while (is_sending_freed() || is_sending_buffered()) poll_once();
+  finalized = true;
+  return error;
+}
+
+int PMPI_Finalized(int* flag) {
+  if (flag == nullptr) return MPI_ERR_ARG;
+  *flag = finalized ? 1 : 0;
+  return MPI_SUCCESS;
+}
+
+[[gnu::weak]] int MPI_Finalized(int* flag) { return PMPI_Finalized(flag); }
+
+}  // extern "C"
+#pragma GCC visibility pop

@@ -144,11 +144,12 @@ bool was_send_declined() { return declined; }
 
 void forget_declined_sends() { declined = false; }
 
+bool is_receive(MPI_Request request) { return fields_of(request).cancel == cancel_receive; }
+
 bool are_transfers_guarded() {
   MPI_Request request = MPI_REQUEST_NULL;
   PMPI_Recv_init(nullptr, 0, MPI_BYTE, 0, 0, MPI_COMM_SELF, &request);
-  const RequestFields& fields = fields_of(request);
-  const bool guarded = fields.cancel == cancel_receive && fields.comm == MPI_COMM_SELF;
+  const bool guarded = is_receive(request) && fields_of(request).comm == MPI_COMM_SELF;
   PMPI_Request_free(&request);
   return guarded;
 }

@@ -12,6 +12,8 @@
 // - A send that its receiver has declined succeeds.
 #pragma once
 
+#include <mpi.h>
+
 #include <cstdint>
 
 namespace pset::mpi {
@@ -28,5 +30,7 @@ void forget_declined_sends();
 
 // It rises as long as any message makes progress.
 uint64_t pieces_moved();
+
+bool is_receive(MPI_Request request);
 
 }  // namespace pset::mpi

@@ -5,6 +5,7 @@
 // - some calls outlast even that, so in the end this rank exits, and a spare takes its place.
 //
 // A send to a rank that has been evicted ends when the launcher reports that rank as dead.
+// While the program is outside MPI, this thread also moves the messages that it has left behind.
 #pragma once
 
 #include <mutex>
@@ -35,6 +36,8 @@ class Watcher {
  private:
   void run(const std::stop_token& stop);
   void look();
+  // Returns the milliseconds until it is due again.
+  int move_messages();
   bool is_change_only_foretold();
   void note_standstill(Clock::duration turn);
 
@@ -43,6 +46,7 @@ class Watcher {
   Set whole_;
   std::shared_ptr<Generation> generation_;  // empty once released
   std::optional<Clock::time_point> revoked_;
+  Clock::time_point moved_at_;
   Clock::duration standstill_{};
   bool is_change_agreed_ = false;
   uint64_t pieces_ = 0;  // as last seen

@@ -14,13 +14,22 @@ target_link_libraries(death-after-death PRIVATE pset::mpi m)
 
 add_library(strict_pmix MODULE strict_pmix.c)
 
-foreach(program aborts corners derived diskless edges hangs kept leavers long-messages partitions
-                peers waits)
+foreach(program aborts corners derived diskless edges endings hangs kept leavers long-messages
+                partitions peers waits)
   string(REPLACE "-" "_" source ${program})
   add_executable(mpi-${program} ${source}.c)
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)
 endforeach()
 target_compile_definitions(mpi-kept PRIVATE IN_PLACE)
+
+if(PSET_FORTRAN)
+  foreach(module F90 F08)
+    string(TOLOWER mpi-handles-${module} program)
+    add_executable(${program} handles.F90)
+    target_compile_definitions(${program} PRIVATE ${module})
+    target_link_libraries(${program} PRIVATE pset::mpi_f08)
+  endforeach()
+endif()
 
 add_executable(mpi-wide-messages long_messages.c)
 target_compile_definitions(mpi-wide-messages PRIVATE MEMBERS=10)

@@ -17,11 +17,11 @@ extern "C" {
 typedef struct pset_mpi pset_mpi;
 
 /* Takes the place of MPI_Init. It asks for MPI_THREAD_MULTIPLE, makes MPI's errors return, keeps
- * revocations local and ignores SIGPIPE. MPI_Finalize then does nothing, and a message on
- * MPI_COMM_WORLD ends the job.
+ * revocations local and ignores SIGPIPE. A message on MPI_COMM_WORLD then ends the job.
+ * MPI_Finalize deletes MPI_COMM_SELF's attributes and finishes this rank's sends, with no barrier.
  *
- * From then on MPI_Abort ends the job with its code, unless a fault has struck since this process's
- * last rebuild. In that case it is a crash like any other. */
+ * From then on MPI_Abort ends the job with its code, or with 1 for 0. If a fault has struck since
+ * this process's last rebuild, it only exits with that, which is a crash like any other. */
 pset_status pset_mpi_init(void);
 
 /* Names the communicators to make: "ocean" for a set's, "ocean:coupler" for an inter-communicator
@@ -42,7 +42,8 @@ pset_status pset_mpi_open(pset_process* process, const char* whole, const char* 
  * call asks for a new version, which brings the other members here too. A version with members of
  * several launches is waited out, as one with a vacant rank is. If a connection between two
  * members has broken, the call kills one of them. `result` is as for pset_rebuild, and may be NULL.
- * On success, no request that was freed while under way touches its buffer again.
+ * On success, no request that was freed while under way touches its buffer again, and $PSET_STAMP
+ * is the meeting's. So are $PSET_VERSION and $PSET_WORLD_JOB, if `whole` is the launcher's set.
  *
  * A process that has dropped out of `whole` is dead to the others' MPI, and can't come back. After
  * PSET_EVICTED it should exit. If MPI keeps it from getting here, the library kills it. */

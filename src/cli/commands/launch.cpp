@@ -182,7 +182,13 @@ class Waiter {
 // From a rank's variables, and not from its world's file, which is lost if /dev/shm is emptied.
 std::pair<JobId, SetName> own_world() {
   const auto variable = [](const char* name) {
-    if (const char* value = std::getenv(name)) return value;
+    const char* value = std::getenv(name);
+    if (value != nullptr && *value != '\0') return value;
+    if (std::getenv("PSET_IN_PLACE") != nullptr) {
+      throw Failure(PSET_NOT_FOUND,
+                    "with the MPI library, the program itself must run this, after it has rebuilt "
+                    "the launcher's set; or it can call pset_commit");
+    }
     throw Failure(PSET_NOT_FOUND, "{} is not set: `pset launch` did not start this", name);
   };
   const auto number = [&](const char* name) { return std::strtoull(variable(name), nullptr, 10); };
