@@ -232,9 +232,9 @@ class Process : public detail::Handle<pset_process, pset_detach> {
 
   static Process attach(const pset_options& options = PSET_OPTIONS_INIT,
                         Timeout timeout = kForever) {
-    pset_process* process = nullptr;
-    detail::check(pset_attach(&options, timeout.count(), &process));
-    return Process(process);
+    auto [process, request] = attach_start(options, timeout);
+    request.finish();
+    return std::move(process);
   }
   static std::pair<Process, Request> attach_start(const pset_options& options = PSET_OPTIONS_INIT,
                                                   Timeout timeout = kForever) {

@@ -62,7 +62,9 @@ ViewHandle Observer::publish(pset_change& change) {
   const Time deadline = current_time() + std::chrono::milliseconds(kTimeoutMs);
   pset_status status = PSET_UNKNOWN;
   while (status == PSET_UNKNOWN && current_time() < deadline) {
+    const bool last_word = process_->link->is_spent();
     status = pset_publish(process_.get(), &change, kTimeoutMs, nullptr);
+    if (last_word) break;
   }
   if (status == PSET_UNKNOWN) return nullptr;
   check(status);

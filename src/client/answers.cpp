@@ -24,6 +24,14 @@ bool can_be_in_doubt(const OpenCall& open) {
   return open.submission && !std::holds_alternative<JoinCall>(open.call);
 }
 
+// An earlier call's commit has taken effect, and later entries than `index` may have lowered the
+// value before this repeat began.
+bool may_be_undercut(const Session& session, const OpenCall& open, Index index) {
+  const bool complete = session.closed && session.closed->status == PSET_ENDED;
+  return open.ask != 0 && open.submission->has_succeeded() && !complete &&
+         !session.queries.confirmed(open.ask, index);
+}
+
 // The answer to each kind of call, before deadlines and uncollected meetings are considered.
 struct Outlook {
   const Session& session;
@@ -44,8 +52,13 @@ struct Outlook {
     return is_so ? Answer{} : by_submission();
   }
   MaybeAnswer operator()(const OfferCall& /*call*/) const { return open.immediate; }
-  MaybeAnswer operator()(const CommitCall& /*call*/) const { return by_submission(); }
   MaybeAnswer operator()(const SurrenderCall& /*call*/) const { return by_submission(); }
+
+  MaybeAnswer operator()(const CommitCall& /*call*/) const {
+    if (!may_be_undercut(session, open, replica.index())) return by_submission();
+    if (!session.queries.refused(open.ask)) return std::nullopt;
+    return unknown_fate("no majority of the daemons is in reach");
+  }
 
   MaybeAnswer operator()(const PublishCall& /*call*/) const {
     MaybeAnswer verdict = by_submission();
@@ -120,7 +133,8 @@ struct Outlook {
   MaybeAnswer operator()(const RebuildCall& call) const {
     const Visit* visit = attachment.attendance.find(call.name);
     if (visit && visit->view && visit->set.version > call.newer_than) return met(*visit);
-    if (session.closed) return unseen(visit);
+    // Loops repeat a rebuild until it says why there can be no further meeting.
+    if (session.closed) return unseen(visit && !visit->doubt_told ? visit : nullptr);
     if (MaybeAnswer excluded = exclusion(attachment, open.caller)) return excluded;
     const bool certain = open.ask != 0 && session.queries.confirmed(open.ask, replica.index());
     if (certain && !replica.view().find(call.name)) return unknown_name(call.name);
@@ -130,7 +144,9 @@ struct Outlook {
   // What is left to say once the attachment has been detached.
   [[nodiscard]] MaybeAnswer after_detachment() const {
     if (!can_be_in_doubt(open)) return exclusion(attachment);
-    if (open.submission->outcome) return std::visit(*this, open.call);
+    if (open.submission->outcome) {
+      if (MaybeAnswer verdict = std::visit(*this, open.call)) return verdict;
+    }
     return open.submission->exposures > 0
                ? refusal(PSET_UNKNOWN, "the process was detached; its request may yet take effect")
                : exclusion(attachment);
@@ -146,6 +162,7 @@ struct Outlook {
 
   [[nodiscard]] MaybeAnswer by_submission() const {
     const Submission& submission = *open.submission;
+    if (needs_own_request(session, open)) return std::nullopt;
     if (submission.outcome) {
       if (*submission.outcome) return Answer{};
       // The end itself, which has the job's status, has come first or is on its way.
@@ -187,7 +204,10 @@ MaybeAnswer withhold(const OpenCall& open, Answer answer, Time now) {
 
 // The call needs a majority, and none has answered since it began.
 bool lacks_majority(const Session& session, const OpenCall& open) {
-  if (open.submission) return !open.submission->underway && !open.submission->outcome;
+  if (open.submission) {
+    return open.submission->outcome ? may_be_undercut(session, open, session.announced)
+                                    : !open.submission->underway;
+  }
   const bool owed = session.owes(*open.attachment);
   if (const auto* lookup = std::get_if<LookupCall>(&open.call)) {
     return owed && lookup->set.version > session.replica.view().last_version(lookup->set.name);
@@ -208,18 +228,12 @@ bool has_seen_authors_end(const OpenCall& open) {
 bool is_left_in_doubt(const Session& session, const OpenCall& open) {
   if (!can_be_in_doubt(open) || open.submission->exposures == 0) return false;
   const pset_status reason = session.closed->status;
+  if (open.submission->has_succeeded()) return true;
   if (has_seen_authors_end(open)) return false;
   if (std::holds_alternative<EndCall>(open.call)) return reason != PSET_ENDED;
   if (std::holds_alternative<LeaveCall>(open.call))
     return reason != PSET_ENDED && reason != PSET_EVICTED;
   return reason != PSET_ENDED || session.behind();
-}
-
-// A caller repeats a call until it is no longer UNKNOWN, so that is said once.
-Answer give_up_on_fate(const Answer& reason, const Submission& submission) {
-  Answer answer = submission.hopeless ? reason : Answer{PSET_UNKNOWN, reason.message};
-  answer.message += "; this process can no longer learn whether its request took effect";
-  return answer;
 }
 
 }  // namespace
@@ -232,10 +246,23 @@ std::optional<Answer> judge(const Session& session, const OpenCall& open, Time n
   }
   if (session.closed) {
     if (!is_left_in_doubt(session, open)) return session.closed;
-    return give_up_on_fate(*session.closed, *open.submission);
+    return refusal(PSET_UNKNOWN,
+                   "{}; this process can no longer learn whether its request took effect",
+                   session.closed->message);
   }
   if (now < give_up_time(session, open)) return std::nullopt;
   return excuse(session, open, now);
+}
+
+bool needs_own_request(const Session& session, const OpenCall& open) {
+  if (!open.submission || !open.submission->outcome) return false;
+  if (const auto* commit = std::get_if<CommitCall>(&open.call)) {
+    if (open.ask == 0) return false;
+    return open.submission->has_succeeded() ? session.replica.is_undercut(commit->keep)
+                                            : open.submission->author != open.caller;
+  }
+  return std::holds_alternative<LeaveCall>(open.call) &&
+         std::holds_alternative<Attach>(open.submission->request.action);
 }
 
 Time give_up_time(const Session& session, const OpenCall& open) {

@@ -16,4 +16,9 @@ namespace pset {
 // Or as this process, which it once was.
 [[nodiscard]] std::optional<Answer> exclusion(const Attachment& attachment, ProcessId as);
 
+// Whether the call has waited for an earlier call's request, whose outcome is not what it asks for:
+// a commit whose value has been lowered since or that failed under a former id, or a rejoin that
+// came before a leave.
+[[nodiscard]] bool needs_own_request(const Session& session, const OpenCall& open);
+
 }  // namespace pset

@@ -76,6 +76,10 @@ void Attendance::lose_sight() {
   for (Visit& visit : visits_) visit.in_doubt = !visit.view;
 }
 
+void Attendance::tell_doubt(const std::string& name) {
+  for (Visit& visit : visits_) visit.doubt_told |= visit.set.name == name;
+}
+
 void Attendance::redeem_offer(ProcessId self, const Replica& replica) {
   const SetPointer set = offered_.empty() ? nullptr : replica.view().find(offered_);
   if (!set || replica.view().meetings(offered_) != 0 || !set->members.rank_of(self)) return;
@@ -83,20 +87,13 @@ void Attendance::redeem_offer(ProcessId self, const Replica& replica) {
   arrive({set->id, 1});
 }
 
-void Attendance::lose_touch(Epoch epoch) {
-  lost_at_ = epoch;
-  met_since_.clear();
-}
-
-void Attendance::collect(const std::string& name) {
-  drop(name);
-  if (lost_at_ != Epoch()) met_since_.insert(name);
-}
-
-bool Attendance::is_out_of_step(const Set& set) const {
-  const std::string& name = set.id.name;
-  // Its peers' offers are for first meetings only.
-  return (name == offered_ || (set.epoch <= lost_at_ && !met_since_.contains(name))) && !find(name);
+Version Attendance::left_alone(const std::string& name, ProcessId self, const View& view) const {
+  const Visit* visit = find(name);
+  const SetPointer met = visit && visit->view ? visit->view->find(name) : nullptr;
+  for (const SetPointer& set : {view.find(name), met}) {
+    if (set && set->epoch <= lost_at_ && set->members.rank_of(self)) return set->id.version;
+  }
+  return {};
 }
 
 bool Attendance::has_unattended_arrival() const {

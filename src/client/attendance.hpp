@@ -26,6 +26,7 @@ struct Visit {
   bool informed = false;          // as in an Arrival
   bool former = false;            // it was made under an id that the attachment has given up
   bool in_doubt = false;          // it may have held in entries that will never come
+  bool doubt_told = false;        // a call has said so
   int64_t order = 0;              // as in an Arrival
 
   [[nodiscard]] Arrival arrival() const {
@@ -56,6 +57,7 @@ class Attendance {
   [[nodiscard]] bool has_forfeited(const SetName& set) const { return forfeited_.contains(set); }
   // The log goes on where the client can't follow.
   void lose_sight();
+  void tell_doubt(const std::string& name);
 
   // The name of the set for which it has a standing offer; empty if it has none.
   [[nodiscard]] const std::string& offered() const { return offered_; }
@@ -65,11 +67,14 @@ class Attendance {
   void redeem_offer(ProcessId self, const Replica& replica);
 
   // The program has been told that it is out of touch, having been given nothing after `epoch`.
-  void lose_touch(Epoch epoch);
-  // It has collected a meeting, and so is in step with that set's members.
-  void collect(const std::string& name);
-  // Whether the set's other members may be at work on this version, while the program has stopped.
-  [[nodiscard]] bool is_out_of_step(const Set& set) const;
+  void lose_touch(Epoch epoch) { lost_at_ = epoch; }
+  // The version on which the other members may be at work while the program has stopped; 0 if there
+  // is none. No meeting on it shows otherwise, since they may take that for a checkpoint's.
+  [[nodiscard]] Version left_alone(const std::string& name, ProcessId self, const View& view) const;
+  // Whether it has collected the meeting that its offer stood for. Offers are for first ones only.
+  [[nodiscard]] bool has_spent_offer(const std::string& name) const {
+    return name == offered_ && !find(name);
+  }
 
   // Whether it has come to a meeting that is still open, and waits at none.
   [[nodiscard]] bool has_unattended_arrival() const;
@@ -86,8 +91,7 @@ class Attendance {
   std::vector<std::string> called_;
   std::set<SetName> forfeited_;
   std::string offered_;
-  Epoch lost_at_;                    // 0 if it has never been out of touch
-  std::set<std::string> met_since_;  // since then
+  Epoch lost_at_;  // 0 if it has never been out of touch
 };
 
 }  // namespace pset

@@ -27,9 +27,10 @@ struct Attachment {
   ProcessId id;
   Cause cause = Cause::kCrashed;  // of its eviction
   bool dismissed = false;         // the daemon has said that it is out, though no entry has
+  bool knows_new_rank = false;    // it has been given a set that has the id from `joining`
   Marks marks;
   Attendance attendance;
-  SubmissionPointer joining;
+  SubmissionPointer joining;  // until a call has said OK, or the program acts under its new id
   SubmissionPointer leaving;
   Retries retries;
   bool checks = false;   // it has called pset_check
@@ -41,6 +42,10 @@ struct Attachment {
   int64_t order = 0;     // of the values that it brings to meetings: see take_least()
 
   [[nodiscard]] bool relies_on_checks() const { return checks && !told; }
+  // Whether a rejoin has taken effect, of which no call has told.
+  [[nodiscard]] bool has_rejoined_untold() const {
+    return state == State::kIn && joining && joining->has_succeeded();
+  }
   void note_sought(Epoch epoch) { sought = std::max(sought, epoch); }
 };
 using AttachmentPointer = std::shared_ptr<Attachment>;
@@ -113,12 +118,17 @@ struct OpenCall {
   ProcessId caller;                 // the attachment's id at the start
   std::optional<Answer> immediate;  // its fate, if that was clear at the start
   SubmissionPointer submission;
-  uint64_t ask = 0;
+  uint64_t ask = 0;  // a commit has one only if it repeats an earlier call's request
   uint64_t recall = 0;
   const std::string* meeting_name = nullptr;  // into `call`, if it waits for a meeting
   // It waits for no version, and its caller, who checks, has not been told of one. If it gives a
   // new version, that is chance, and no sign that the caller would not stop on an alarm.
   bool casual = false;
+  bool deferred = false;  // its next step waits for the client to catch up
+
+  [[nodiscard]] bool meets(const Attachment& member, const std::string& name) const {
+    return attachment.get() == &member && meeting_name && *meeting_name == name;
+  }
 };
 
 }  // namespace pset

@@ -113,7 +113,7 @@ void Client::farewell(Farewell farewell) {
 void Client::part() {
   if (session_.closed) return;
   const Farewell& farewell = *farewell_;
-  if (farewell.status == PSET_EVICTED || (farewell.status == PSET_ENDED && session_.behind())) {
+  if (farewell.status != PSET_ENDED || session_.behind()) {
     for (const auto& [id, member] : members_) member->attendance.lose_sight();
   }
   if (farewell.status == PSET_ENDED) return shut(ended(farewell.job_status, farewell.message));
@@ -188,7 +188,7 @@ void Client::observe_touch(Time until) {
 
 void Client::apply(const Change& change) {
   if (changes_) changes_->push_back(change);
-  moved_ = moved_ || !change.sets.empty();
+  moved_ = moved_ || !change.sets.empty() || !change.met.empty() || change.kept;
   if (!change.sets.empty() || !change.met.empty()) {
     for (const auto& [id, member] : members_) member->attendance.absorb(change, session_.replica);
     gatherings_.prune(session_.replica.view(), session_.replica.index());
@@ -207,7 +207,7 @@ void Client::apply(const Change& change) {
     submissions_.settle(outcome.request,
                         done ? Result<>() : fail(outcome.status, "{}", outcome.message),
                         &session_.replica);
-    joining_.erase(outcome.request);
+    if (joining_.erase(outcome.request) != 0) moved_ = true;
   }
   if (const auto& end = change.end) {
     session_.ended_by_program = end->by_program;
@@ -236,6 +236,7 @@ void Client::admit(const Attached& attached) {
   attachment.state = State::kIn;
   attachment.attendance.rejoin();
   attachment.leaving = nullptr;
+  attachment.knows_new_rank = false;
   attachment.unheard = {};
   members_[attachment.id] = joining.mapped();
   member_ids_.insert(attachment.id);
@@ -322,6 +323,7 @@ std::vector<ToDesk> Client::flush(Time now) {
   if (session_.closed) gatherings_.clear();
   if (session_.closed) return {};
   if (std::exchange(moved_, false)) {
+    make_owed_arrivals(now);
     for (auto& [id, open] : calls_) advance(now, open);
   }
   if (session_.stage != Stage::kDisconnected) session_.queries.flush_recalls(outbox_);

@@ -119,9 +119,12 @@ class Client {
   // client_calls.cpp
   void begin(OpenCall& open);
   void begin_join(OpenCall& open);
+  void begin_leave(OpenCall& open);
   void begin_meeting(OpenCall& open, const std::string& name);
   void pursue(OpenCall& open, const SubmissionPointer& submission);
   void retry(OpenCall& open, const Submission::Action& action);
+  void follow_up(Time now, OpenCall& open);
+  void let_go(OpenCall& open, bool told_outcome);
   void advance(Time now, OpenCall& open);
   void advance_lookup(OpenCall& open, const SetName& set);
   void advance_rebuild(Time now, OpenCall& open, const RebuildCall& call);
@@ -129,13 +132,17 @@ class Client {
   void visit(Time now, Attachment& attachment, Visit visit);
   void renew(const SetName& set);
   void give(Attachment& attachment, const Answer& answer);
-  void end_call(CallId id, bool told_outcome);
+  void end_call(CallId id, pset_status status);
+  [[nodiscard]] bool owes_arrival(const OpenCall& open) const;
+  void make_owed_arrivals(Time now);
 
   Session session_;
   Submissions submissions_;
   Gatherings gatherings_;
   Absentees absentees_;
   std::map<CallId, OpenCall> calls_;
+  // Calls that gave up before they could arrive at their meetings. Their arrivals stand too.
+  std::map<CallId, OpenCall> owed_arrivals_;
   CallId last_call_;
   std::map<ProcessId, AttachmentPointer> members_;  // the attachments that are in the job
   std::set<ProcessId> member_ids_;

@@ -12,8 +12,7 @@ using State = Attachment::State;
 
 // The submission of a call that may be a retry.
 const SubmissionPointer& resume(SubmissionPointer& slot, Submission::Action action) {
-  const bool in_doubt = slot && !slot->outcome && (slot->callers > 0 || slot->exposures > 0);
-  if (!in_doubt) slot = std::make_shared<Submission>(std::move(action));
+  if (!slot || !slot->is_in_doubt()) slot = std::make_shared<Submission>(std::move(action));
   return slot;
 }
 
@@ -37,6 +36,23 @@ bool is_casual(const OpenCall& open) {
   return (polls || prompt) && open.attachment->relies_on_checks();
 }
 
+// Whether the later call would make no arrival that the earlier one does not.
+bool repeats(const OpenCall& later, const OpenCall& earlier) {
+  const auto aim = [](const Call& call) {
+    const auto* meet = std::get_if<MeetCall>(&call);
+    return std::pair(call.index(),
+                     meet ? meet->set.version : std::get<RebuildCall>(call).newer_than);
+  };
+  return earlier.meets(*later.attachment, *later.meeting_name) &&
+         aim(later.call) == aim(earlier.call);
+}
+
+// A program that knows of a rank under its new id means the next rejoin to give that up.
+void note_rank_in(const Set& set, Attachment& attachment) {
+  if (attachment.has_rejoined_untold() && set.members.rank_of(attachment.id))
+    attachment.knows_new_rank = true;
+}
+
 }  // namespace
 
 CallId Client::start(Time now, AttachmentPointer attachment, Call call, Time deadline) {
@@ -49,6 +65,7 @@ CallId Client::start(Time now, AttachmentPointer attachment, Call call, Time dea
       (state == State::kOutside && !std::holds_alternative<JoinCall>(open.call))) {
     open.immediate = exclusion(*open.attachment);
   } else {
+    if (moved_) make_owed_arrivals(now);
     begin(open);
     advance(now, open);
   }
@@ -60,13 +77,7 @@ void Client::begin(OpenCall& open) {
   std::visit(
       Overloaded{
           [&](const JoinCall&) { begin_join(open); },
-          [&](const LeaveCall&) {
-            if (attachment.state == State::kObserving || attachment.state == State::kLeft) {
-              open.immediate = Answer{};
-            } else {
-              pursue(open, resume(attachment.leaving, Leave{}));
-            }
-          },
+          [&](const LeaveCall&) { begin_leave(open); },
           [&](const EndCall& call) { retry(open, call.end); },
           [&](const PublishCall& call) { pursue(open, call.submission); },
           [&](const CommitCall& call) { retry(open, call.keep); },
@@ -81,16 +92,32 @@ void Client::begin(OpenCall& open) {
           [](const WaitCall&) {},
       },
       open.call);
+  const bool acts =
+      open.meeting_name || (open.submission && open.submission->author == attachment.id);
+  if (acts && attachment.has_rejoined_untold()) attachment.joining = nullptr;
+}
+
+void Client::begin_leave(OpenCall& open) {
+  Attachment& attachment = *open.attachment;
+  if (attachment.joining && attachment.joining->is_in_doubt()) {
+    // That rejoin could bring the process back, so it is seen through first: see follow_up().
+    open.submission = attachment.joining;
+    submissions_.pursue(open.submission);
+  } else if (attachment.state == State::kObserving || attachment.state == State::kLeft) {
+    open.immediate = Answer{};
+  } else {
+    pursue(open, resume(attachment.leaving, Leave{}));
+  }
 }
 
 void Client::begin_join(OpenCall& open) {
   Attachment& attachment = *open.attachment;
   const AttachOptions& options = attachment.options;
   if (options.role != PSET_ROLE_OBSERVER) {
-    // A rejoin that took effect after its call gave up is still to be collected.
-    const bool collectable = attachment.joining && attachment.joining->outcome &&
-                             attachment.joining->outcome->has_value() &&
-                             attachment.state == State::kIn;
+    // A rejoin that took effect after its call gave up is still to be collected. A poll can mean
+    // nothing else, since it can't take a process out of the job.
+    const bool collectable = attachment.has_rejoined_untold() &&
+                             (!attachment.knows_new_rank || open.deadline <= open.started);
     const bool spare = options.role == PSET_ROLE_SPARE || attachment.state != State::kOutside;
     if (!collectable) {
       resume(attachment.joining, Attach{options.label, options.contact, spare, attachment.id,
@@ -112,8 +139,13 @@ void Client::begin_join(OpenCall& open) {
 void Client::begin_meeting(OpenCall& open, const std::string& name) {
   open.immediate = check_against_offer(open, name);
   if (open.immediate) return;
-  if (open.attachment->attendance.begin_call(name)) {
+  Attendance& attendance = open.attachment->attendance;
+  if (attendance.begin_call(name)) {
     open.meeting_name = &name;
+    if (auto* rebuild = std::get_if<RebuildCall>(&open.call)) {
+      const Version alone = attendance.left_alone(name, open.caller, session_.replica.view());
+      rebuild->newer_than = std::max(rebuild->newer_than, alone);
+    }
   } else {
     open.immediate =
         refusal(PSET_BAD_ARGUMENT, "another call of this process is meeting on {}", name);
@@ -136,11 +168,25 @@ void Client::pursue(OpenCall& open, const SubmissionPointer& submission) {
 void Client::retry(OpenCall& open, const Submission::Action& action) {
   Retries& retries = open.attachment->retries;
   const SubmissionPointer submission = retries.take_up(action);
+  // The earlier attempt's value may have been undercut in entries that this node has yet to get.
+  if (std::holds_alternative<Keep>(action) && submission->may_take_effect())
+    open.ask = session_.queries.ask_latest();
   pursue(open, submission);
   if (open.immediate) retries.put_down(submission, false, session_.replica.view());
 }
 
+void Client::follow_up(Time now, OpenCall& open) {
+  if (open.attachment->state == State::kClosed || !needs_own_request(session_, open)) return;
+  let_go(open, true);
+  open.submission = nullptr;
+  open.ask = 0;
+  open.started = std::min(now, open.deadline);
+  begin(open);
+  stirred_ = true;
+}
+
 void Client::advance(Time now, OpenCall& open) {
+  follow_up(now, open);
   if (open.immediate) return;
   if (session_.forewarning.alarm() && needs_foretold(open)) hurry();
   if (const auto* lookup = std::get_if<LookupCall>(&open.call)) {
@@ -148,7 +194,8 @@ void Client::advance(Time now, OpenCall& open) {
   }
   const Attachment& attachment = *open.attachment;
   if (!open.meeting_name || attachment.state != State::kIn || attachment.id != open.caller) return;
-  if (session_.behind()) {
+  open.deferred = session_.behind();
+  if (open.deferred) {
     deferred_ = true;
     return;
   }
@@ -191,7 +238,8 @@ void Client::advance_rebuild(Time now, OpenCall& open, const RebuildCall& call) 
   }
   if (session_.forewarning.dooms(set->id)) return arrive_early(now, *open.attachment, *set, call);
   if (set->id.version < call.newer_than) return;
-  const bool astray = attendance.is_out_of_step(*set) && set->members.rank_of(open.attachment->id);
+  const bool astray =
+      attendance.has_spent_offer(call.name) && set->members.rank_of(open.attachment->id);
   if (set->id.version > call.newer_than && !astray) {
     arrive(now, *open.attachment, *set, call.value);
   } else {
@@ -221,62 +269,89 @@ void Client::visit(Time now, Attachment& attachment, Visit visit) {
 }
 
 std::optional<Answer> Client::poll(Time now, CallId id) {
-  const OpenCall& open = calls_.at(id);
+  OpenCall& open = calls_.at(id);
+  follow_up(now, open);
   std::optional<Answer> answer = judge(session_, open, now);
   if (!answer) return answer;
   Attachment& attachment = *open.attachment;
   if (answer->status == PSET_OK && open.submission && open.submission == attachment.joining) {
     attachment.joining = nullptr;
   }
-  // It is told once that its meeting is in doubt, and the next call says why.
   if (answer->status == PSET_UNKNOWN && open.meeting_name) {
-    attachment.attendance.drop(*open.meeting_name);
-  }
-  if (answer->status == PSET_UNKNOWN && open.submission && session_.closed) {
-    open.submission->hopeless = true;
+    attachment.attendance.tell_doubt(*open.meeting_name);
   }
   give(attachment, *answer);
   if (!open.casual && (answer->view || answer->set))
     attachment.note_sought(answer->view ? answer->view->epoch() : answer->set->epoch);
-  end_call(id, open.submission && open.submission->outcome);
+  end_call(id, answer->status);
   return answer;
 }
 
 void Client::give(Attachment& attachment, const Answer& answer) {
   if (answer.meeting != 0) {
-    attachment.attendance.collect(answer.set->id.name);
+    const std::string& name = answer.set->id.name;
+    attachment.attendance.drop(name);
+    std::erase_if(owed_arrivals_,
+                  [&](const auto& owed) { return owed.second.meets(attachment, name); });
     stirred_ = stirred_ || answer.view != session_.replica.current();
   }
   if (answer.view) {
     attachment.attendance.drop_before(answer.view->epoch());
     attachment.marks.give(answer.view);
+    if (attachment.joining)
+      answer.view->for_each([&](const SetPointer& set) { note_rank_in(*set, attachment); });
   } else if (answer.set && !answer.history) {
     attachment.attendance.drop_before(answer.set->epoch);
     attachment.marks.give(*answer.set);
+    note_rank_in(*answer.set, attachment);
   }
 }
 
-void Client::cancel(CallId id) { end_call(id, false); }
+void Client::cancel(CallId id) { end_call(id, PSET_TIMED_OUT); }
 
-void Client::end_call(CallId id, bool told_outcome) {
-  const auto extracted = calls_.extract(id);
-  const OpenCall& open = extracted.mapped();
-  if (open.recall != 0) session_.queries.forget(open.recall);
-  if (open.submission && !outlives_its_call(open)) {
+void Client::let_go(OpenCall& open, bool told_outcome) {
+  if (!outlives_its_call(open)) {
     submissions_.abandon(*open.submission);
-    const bool forgettable = open.submission->callers == 0 && open.submission->exposures == 0;
-    if (forgettable) joining_.erase(open.submission->request.id);
+    if (!open.submission->is_in_doubt()) joining_.erase(open.submission->request.id);
   }
   if (is_retried(open)) {
     open.attachment->retries.put_down(open.submission, told_outcome, session_.replica.view());
   }
-  if (open.meeting_name) {
-    Attendance& attendance = open.attachment->attendance;
-    stirred_ = stirred_ || attendance.met_before(session_.replica.view().epoch());
-    attendance.end_call(*open.meeting_name);
-    open.attachment->away = {};
-    if (attendance.has_unattended_arrival()) absentees_.expect();
-  }
+}
+
+void Client::end_call(CallId id, pset_status status) {
+  auto extracted = calls_.extract(id);
+  OpenCall& open = extracted.mapped();
+  const bool gave_up =
+      status == PSET_TIMED_OUT || status == PSET_UNREACHABLE || status == PSET_UNKNOWN;
+  if (open.recall != 0) session_.queries.forget(open.recall);
+  if (open.submission) let_go(open, open.submission->outcome && !gave_up);
+  if (!open.meeting_name) return;
+  Attendance& attendance = open.attachment->attendance;
+  stirred_ = stirred_ || attendance.met_before(session_.replica.view().epoch());
+  attendance.end_call(*open.meeting_name);
+  open.attachment->away = {};
+  if (attendance.has_unattended_arrival()) absentees_.expect();
+  const auto is_repeated = [&](const auto& owed) { return repeats(open, owed.second); };
+  if (gave_up && owes_arrival(open) && std::ranges::none_of(owed_arrivals_, is_repeated))
+    owed_arrivals_.insert(std::move(extracted));
+}
+
+bool Client::owes_arrival(const OpenCall& open) const {
+  const Attachment& attachment = *open.attachment;
+  if (attachment.state != State::kIn || attachment.id != open.caller) return false;
+  const auto* meet = std::get_if<MeetCall>(&open.call);
+  if (!meet) return open.deferred;
+  const auto& [name, version] = meet->set;
+  if (session_.replica.view().last_version(name) < version) return true;
+  return session_.replica.find(name, version) && !attachment.attendance.find(name) &&
+         (open.deferred || session_.forewarning.dooms(meet->set));
+}
+
+void Client::make_owed_arrivals(Time now) {
+  for (auto& [id, owed] : owed_arrivals_) advance(now, owed);
+  const auto is_settled = [&](const auto& owed) { return !owes_arrival(owed.second); };
+  if (std::erase_if(owed_arrivals_, is_settled) != 0) absentees_.expect();
 }
 
 SetPointer Client::look_up_current(Attachment& attachment, std::string_view name, Version version) {
@@ -284,6 +359,7 @@ SetPointer Client::look_up_current(Attachment& attachment, std::string_view name
   SetPointer set = session_.replica.find(name, version);
   if (!set || attachment.attendance.met_before(set->epoch)) return nullptr;
   attachment.marks.give(*set);
+  note_rank_in(*set, attachment);
   if (!attachment.relies_on_checks()) attachment.note_sought(set->epoch);
   return set;
 }

@@ -14,7 +14,9 @@ Answer Client::begin_offer(Attachment& attachment, const std::string& name) {
                    attendance.offered());
   }
   // The offer could overtake that arrival, whose value would then be left out.
-  if (attendance.find(name) || attendance.is_called(name)) {
+  const auto is_owed = [&](const auto& owed) { return owed.second.meets(attachment, name); };
+  if (attendance.find(name) || attendance.is_called(name) ||
+      std::ranges::any_of(owed_arrivals_, is_owed)) {
     return refusal(PSET_CONFLICT, "the process is at a meeting on {}; collect that first", name);
   }
   attendance.offer(name);

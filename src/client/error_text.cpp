@@ -48,6 +48,7 @@ std::string describe_meeting(const Session& session, const OpenCall& open) {
   if (!set) return fmt::format("{} has no version yet", name);
   const Visit* visit = open.attachment->attendance.find(name);
   if (visit && visit->foretold == Index()) return describe_open_meeting(session, *set, *visit);
+  if (open.deferred) return "the process is catching up on the log, and arrives once it has";
   if (visit || set->members.rank_of(open.attachment->id)) {
     return fmt::format("no version above {}@{} has come", name, set->id.version.value);
   }

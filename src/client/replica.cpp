@@ -17,6 +17,8 @@ void Replica::reset(Index index, View view) {
 }
 
 Result<> Replica::apply(const Change& change) {
+  for (const Met& met : change.met) values_[met.set.name] = met.value;
+  if (change.kept) values_[change.kept->set.name] = change.kept->value;
   if (change.sets.empty() && change.met.empty()) return {};
   if (auto undo = recent_.back().view ? std::nullopt : view_.undo_of(change)) {
     recent_.back().undo = std::move(*undo);
@@ -67,6 +69,11 @@ bool Replica::is_overtaken(const SetName& set) const {
   if (find(set.name, set.version)) return false;
   const auto first = renewed_from_.find(set.name);
   return first == renewed_from_.end() || first->second > set.version;
+}
+
+bool Replica::is_undercut(const Keep& keep) const {
+  const auto last = values_.find(keep.set.name);
+  return last != values_.end() && last->second < keep.value;
 }
 
 }  // namespace pset

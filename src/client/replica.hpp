@@ -49,6 +49,8 @@ class Replica {
   [[nodiscard]] SetPointer find(std::string_view name, Version version) const;
   // Whether anything but a renewal has superseded this version: a repair or a publish.
   [[nodiscard]] bool is_overtaken(const SetName& set) const;
+  // Whether the last value that it has seen agreed or committed on that name is less than this one.
+  [[nodiscard]] bool is_undercut(const Keep& keep) const;
 
  private:
   // An epoch. One that has ended has a view or an undo.
@@ -61,6 +63,7 @@ class Replica {
 
   // For each name whose current version is a renewal's: the version that was first renewed.
   std::map<std::string, Version, std::less<>> renewed_from_;
+  std::map<std::string, int64_t> values_;  // as Directory::kept_value()
   Index index_;
   View view_;
   mutable std::deque<Kept> recent_;  // of consecutive epochs

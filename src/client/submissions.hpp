@@ -19,6 +19,8 @@ struct Submission {
   explicit Submission(Action action) : request{.action = std::move(action)} {}
 
   [[nodiscard]] bool has_failed() const { return outcome && !*outcome; }
+  [[nodiscard]] bool has_succeeded() const { return outcome && *outcome; }
+  [[nodiscard]] bool is_in_doubt() const { return !outcome && (callers > 0 || exposures > 0); }
   // Or has done so.
   [[nodiscard]] bool may_take_effect() const { return exposures > 0 && !has_failed(); }
 
@@ -30,7 +32,6 @@ struct Submission {
   uint32_t callers = 0;
   uint32_t attempt = 0;
   uint32_t exposures = 0;  // attempts that may have reached a coordinator
-  bool hopeless = false;   // a caller has been told that its fate can no longer be learned
   bool at_desk = false;
   bool refused = false;   // the last attempt found no majority
   bool busy = false;      // or rather, too many changes before it

@@ -17,11 +17,17 @@ struct Abridged {
   std::vector<std::string> met;
   std::vector<std::string> outcomes;
   std::optional<std::string> end;
-  PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end)
+  Unread<std::optional<Hold>> hold;
+  Unread<std::optional<Drain>> drain;
+  ProcessId author;
+  Unread<std::vector<Enlisted>> enlisted;
+  std::optional<std::string> kept;
+  PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
+              kept)
 
   [[nodiscard]] bool empty() const {
     return attached.value.empty() && departed.empty() && sets.empty() && met.empty() &&
-           outcomes.empty() && !end;
+           outcomes.empty() && !end && !kept;
   }
 };
 

@@ -30,6 +30,12 @@ void Actor::meet_again() {
   manner_.offering ? rebuild(Version()) : attend(MeetCall{held_, draw_value()});
 }
 
+void Actor::meet_without_waiting() {
+  if (manner_.offering || !std::exchange(computing_, false)) return;
+  const MeetCall meeting{held_, draw_value()};
+  call(meeting, 0s, [this, meeting](const Answer& answer) { attended(meeting, answer); });
+}
+
 void Actor::ask_for_new_version() {
   if (std::exchange(computing_, false)) rebuild(held_.version);
 }
@@ -79,7 +85,10 @@ void Actor::look_for_change() {
   });
 }
 
-void Actor::rebuild(Version newer_than) { attend(RebuildCall{kCoupled, draw_value(), newer_than}); }
+void Actor::rebuild(Version newer_than) {
+  must_rebuild_ = false;
+  attend(RebuildCall{kCoupled, draw_value(), newer_than});
+}
 
 void Actor::attend(const Call& meeting) {
   if (shut()) return;
@@ -91,6 +100,7 @@ void Actor::attend(const Call& meeting) {
 void Actor::attended(const Call& meeting, const Answer& answer) {
   switch (answer.status) {
     case PSET_OK:
+      if (must_rebuild_) return rebuild(Version());
       held_ = answer.set->id;
       computing_ = true;
       stopped_ = false;
@@ -101,8 +111,19 @@ void Actor::attended(const Call& meeting, const Answer& answer) {
       return rebuild(Version());
     default:
       return timeline_.after(random_.spread(1ms, kRetryPause),
-                             [this, meeting] { attend(meeting); });
+                             [this, meeting] { attend_again(meeting); });
   }
+}
+
+// As a rank that waits at a checkpoint in slices, with a check between them.
+void Actor::attend_again(Call meeting) {
+  auto* meet = std::get_if<MeetCall>(&meeting);
+  if (meet) meet->value = draw_value();
+  if (meet && process_.program().awake() && process_.check(held_) == PSET_STATE_OUT_OF_TOUCH) {
+    stopped_ = must_rebuild_ = true;
+    if (random_.chance(0.5)) return rebuild(Version());
+  }
+  attend(meeting);
 }
 
 void Actor::soon(Timeline::Action action) {

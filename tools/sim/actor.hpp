@@ -26,6 +26,7 @@ class Actor {
   void call(Call call, Duration timeout, Process::Then then = {});
   // These do nothing unless the actor is computing.
   void meet_again();
+  void meet_without_waiting();
   void ask_for_new_version();
   void leave();
   // Stops computing unless pset_check says that all is well, as the documented loop does.
@@ -48,6 +49,7 @@ class Actor {
   void rebuild(Version newer_than);
   void attend(const Call& meeting);
   void attended(const Call& meeting, const Answer& answer);
+  void attend_again(Call meeting);
   void soon(Timeline::Action action);
   [[nodiscard]] int64_t draw_value();
   [[nodiscard]] bool shut() const {
@@ -61,6 +63,7 @@ class Actor {
   bool watching_ = false;
   bool computing_ = false;
   bool stopped_ = false;
+  bool must_rebuild_ = false;  // once it has collected the meeting that it is at
   SetName held_;
 };
 

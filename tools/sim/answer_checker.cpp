@@ -11,12 +11,15 @@ Question AnswerChecker::ask(ProcessId self, const Call& call) {
   if (const auto* rebuild = std::get_if<RebuildCall>(&call)) {
     waived_.insert({rebuild->name, rebuild->newer_than});
   }
+  const auto* commit = std::get_if<CommitCall>(&call);
   return {.call = call,
           .asker = self,
           .asked = cluster_.timeline().now(),
           .asked_local = cluster_.daemon(machine_).now(),
           .committed = truth_.epoch(),
           .changed = changed_,
+          .left_alone = left_alone_,
+          .values = commit ? truth_.values(commit->keep.set.name).size() : 0,
           .retry = publish && publish->submission->attempt > 0};
 }
 
@@ -46,6 +49,14 @@ void AnswerChecker::check(ProcessId self, const Question& question, const Answer
                    if (answer.status == PSET_SUPERSEDED) check_superseded(self, call.set);
                    require(!ok || answer.set->id == call.set,
                            "a meeting gave another version than was held");
+                   if (answer.status == PSET_TIMED_OUT) standing_.try_emplace(call.set, call.value);
+                 },
+                 [&](const RebuildCall&) {
+                   require(!ok || answer.set->id != question.left_alone,
+                           "process {} rebuilds alone after it was out of touch", self.value);
+                 },
+                 [&](const CommitCall& call) {
+                   if (ok) check_commit(call.keep, question);
                  },
                  [](const auto&) {},
              },
@@ -131,6 +142,13 @@ void AnswerChecker::check_failed(RequestId request, pset_status said) const {
           static_cast<int>(said));
 }
 
+// At some moment of the call, spares would have been given that value or a greater one.
+void AnswerChecker::check_commit(const Keep& keep, const Question& question) const {
+  const auto since = truth_.values(keep.set.name).subspan(std::max<size_t>(question.values, 1) - 1);
+  require(std::ranges::any_of(since, [&](int64_t value) { return value >= keep.value; }),
+          "a commit of {} succeeded, but spares would get an older value", keep.value);
+}
+
 void AnswerChecker::check_lookup(const SetName& set, const Answer& answer) const {
   const Version given = mark(set.name);
   require(!answer.set || answer.set->id == set, "a lookup gave another version than was named");
@@ -151,6 +169,9 @@ void AnswerChecker::check_met(ProcessId self, const Answer& answer) {
           answer.meeting, set.name, set.version.value);
   require(answer.meeting > collected_[set], "process {} collected a meeting twice", self.value);
   collected_[set] = answer.meeting;
+  const auto first = standing_.extract(set);
+  require(!first || answer.value <= first.mapped(),
+          "the arrival of process {} did not stand after its call timed out", self.value);
 }
 
 void AnswerChecker::check_superseded(ProcessId self, const SetName& set) {

@@ -14,6 +14,8 @@ struct Question {
   Time asked_local;  // by the machine's clock
   Epoch committed;
   SetName changed;           // the last that a check had said to have a successor
+  SetName left_alone;        // the last of which a check had said that it is out of touch
+  size_t values = 0;         // that a commit's name had had
   bool retry = false;        // of a publish whose fate was unknown
   bool interrupted = false;  // the process was frozen meanwhile
 };
@@ -25,6 +27,7 @@ class AnswerChecker {
   [[nodiscard]] Question ask(ProcessId self, const Call& call);
   void check(ProcessId self, const Question& question, const Answer& answer);
   void told_changed(const SetName& set) { changed_ = set; }
+  void told_out_of_touch(const SetName& set) { left_alone_ = set; }
   // The epoch of the newest view given.
   [[nodiscard]] Epoch epoch() const { return view_ ? view_->epoch() : Epoch(); }
 
@@ -34,6 +37,7 @@ class AnswerChecker {
   void check_minority(const Question& question, const Answer& answer) const;
   void check_publish(const Submission& submission, const Answer& answer);
   void check_failed(RequestId request, pset_status said) const;
+  void check_commit(const Keep& keep, const Question& question) const;
   void check_lookup(const SetName& set, const Answer& answer) const;
   void check_met(ProcessId self, const Answer& answer);
   void check_superseded(ProcessId self, const SetName& set);
@@ -44,6 +48,8 @@ class AnswerChecker {
   Machine machine_;
   ViewPointer view_;
   SetName changed_;
+  SetName left_alone_;
+  std::map<SetName, int64_t> standing_;  // the values of arrivals whose calls timed out
   std::map<std::string, Version> looked_up_;
   std::map<SetName, uint64_t> collected_;    // the last meeting of each version
   std::set<SetName> waived_;                 // it asked for a newer version instead

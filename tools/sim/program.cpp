@@ -37,6 +37,7 @@ pset_state Process::check(const SetName& set) {
   if (program_.in_touch_until_) client.observe_touch(*program_.in_touch_until_);
   const pset_state state = client.advise(program_.daemon_.now(), *attachment_, set);
   if (state == PSET_STATE_CHANGED) checker_.told_changed(set);
+  if (state == PSET_STATE_OUT_OF_TOUCH) checker_.told_out_of_touch(set);
   return state;
 }
 
@@ -96,6 +97,10 @@ bool Program::is_computing() const {
 }
 
 void Program::read(Mail mail, bool lapped) {
+  if (on_miss_ && !mail.news.empty()) {
+    lapped = true;
+    timeline_.after(kLocalDelay + 1us, std::exchange(on_miss_, {}));
+  }
   for (const News& entry : mail.news) {
     if (entry.alarm || !(lapped || cluster_.random().chance(kShareOverrun))) client_.learn(entry);
     announced_ = entry.index;

@@ -59,6 +59,8 @@ class Program : public LocalPeer {
   // From now on nobody sleeps on its descriptor. Between calls only the library's thread reads
   // what the daemon has left: twice a second, or at once while it has to catch up.
   void take_long_steps() { takes_long_steps_ = true; }
+  // The next entry is gone from shared memory before it is read. `then` runs before it is fetched.
+  void miss_next_entry(Timeline::Action then) { on_miss_ = std::move(then); }
 
   [[nodiscard]] Machine machine() const { return daemon_.machine(); }
   [[nodiscard]] bool alive() const override { return alive_; }
@@ -107,6 +109,7 @@ class Program : public LocalPeer {
   bool paused_ = false;
   bool harmed_ = false;
   bool takes_long_steps_ = false;
+  Timeline::Action on_miss_;
   std::deque<Mail> unread_;
   std::vector<Timeline::Action> backlog_;
   ConnectionId connection_;  // 0 while there is none

@@ -50,10 +50,7 @@ void SetModel::change_set(const SetChange& change, bool repair) {
   const auto parents = current_set && !change.whole ? current_set->parents : change.parents;
   std::vector<SetVersion>& versions = sets_[name];
   if (current_set) versions.back().gone = epoch_;
-  if (change.deleted) {
-    kept_.erase(name);
-    return;
-  }
+  if (change.deleted) return;
   require(version.value == versions.size() + 1, "{}@{} follows version {}", name, version.value,
           versions.size());
 
@@ -84,18 +81,23 @@ void SetModel::meet(const Met& met) {
           met.meeting, name, version.value, set.meetings.size());
   require(std::ranges::count(set.members, PSET_VACANT) == 0,
           "a meeting held on {}@{}, which has a vacant rank", name, version.value);
-  int64_t& kept = kept_.try_emplace(name, PSET_NO_VALUE).first->second;
+  const int64_t kept = values(name).empty() ? PSET_NO_VALUE : values(name).back();
   require(met.value != PSET_NO_VALUE || kept == PSET_NO_VALUE,
           "a meeting on {}@{} forgot the value {}", name, version.value, kept);
   set.meetings.push_back({epoch_, met.value, kept});
-  kept = met.value;
+  values_[name].push_back(met.value);
 }
 
 void SetModel::keep(const Keep& kept) {
   const auto& [name, version] = kept.set;
   require(current(name) && version == last_version(name),
           "a value was kept for {}@{}, which was superseded", name, version.value);
-  kept_[name] = kept.value;
+  values_[name].push_back(kept.value);
+}
+
+std::span<const int64_t> SetModel::values(const std::string& name) const {
+  const auto found = values_.find(name);
+  return found == values_.end() ? std::span<const int64_t>() : found->second;
 }
 
 // No view shows half a repair: no set holds the dead, and each union matches its parents.

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,8 @@ class SetModel {
   // Null if there is no such set now.
   [[nodiscard]] const SetVersion* current(const std::string& name) const;
   [[nodiscard]] Version last_version(const std::string& name) const;
+  // Every value that has been agreed or committed on that name, in order.
+  [[nodiscard]] std::span<const int64_t> values(const std::string& name) const;
 
   // Each fails the simulation unless what it is given is exactly what was committed.
   void check(const Set& set) const;
@@ -63,7 +66,7 @@ class SetModel {
   Epoch epoch_;
   bool ended_ = false;
   std::map<std::string, std::vector<SetVersion>> sets_;
-  std::map<std::string, int64_t> kept_;
+  std::map<std::string, std::vector<int64_t>> values_;
   std::map<ProcessId, NodeId> live_;
   std::set<ProcessId> ever_attached_;
   std::map<RequestId, Fate> fates_;

@@ -90,7 +90,7 @@ void Workload::act() {
     }
   }
   if (percent < 4) {
-    for (Actor& actor : actors_) actor.meet_again();
+    meet_at_checkpoint();
   } else if (percent < 6) {
     for (Actor& actor : actors_) actor.ask_for_new_version();
   } else {
@@ -102,6 +102,18 @@ void Workload::act() {
   }
 }
 
+// One rank may come while it is behind on the log.
+void Workload::meet_at_checkpoint() {
+  Actor* late = random_.chance(0.3) ? &actors_[random_.below(actors_.size())] : nullptr;
+  for (Actor& actor : actors_) {
+    if (&actor != late) actor.meet_again();
+  }
+  if (late == nullptr) return;
+  late->process().program().miss_next_entry([this, late] {
+    if (active_) late->meet_without_waiting();
+  });
+}
+
 void Workload::act_alone(Actor& actor) {
   if (!actor.attached() || (actor.plods() && actor.computing_on())) return;
   const uint64_t percent = random_.below(100);
@@ -111,21 +123,20 @@ void Workload::act_alone(Actor& actor) {
     actor.call(LookupCall{draw_version(), random_.chance(0.3)}, draw_timeout());
   } else if (percent < 74) {
     const SetName set{kCoupled, cluster_.sets().last_version(kCoupled)};
-    actor.call(CommitCall{{set, static_cast<int64_t>(random_.below(1000))}}, draw_timeout());
+    submit(actor, CommitCall{{set, static_cast<int64_t>(random_.below(1000))}});
   } else if (percent < 98) {
     std::vector<Edit> edits{draw_edit()};
     if (random_.chance(0.2)) edits.push_back(draw_edit());
-    publish(actor, submission_for(std::move(edits)));
+    submit(actor, PublishCall{submission_for(std::move(edits))});
   } else {
     actor.leave();
   }
 }
 
-void Workload::publish(Actor& actor, const SubmissionPointer& submission) {
-  actor.call(PublishCall{submission}, draw_timeout(), [=, this, &actor](const Answer& answer) {
+void Workload::submit(Actor& actor, const Call& call) {
+  actor.call(call, draw_timeout(), [=, this, &actor](const Answer& answer) {
     if (answer.status != PSET_UNKNOWN || !active_) return;
-    cluster_.timeline().after(random_.spread(1ms, 1s),
-                              [=, this, &actor] { publish(actor, submission); });
+    cluster_.timeline().after(random_.spread(1ms, 1s), [=, this, &actor] { submit(actor, call); });
   });
 }
 

@@ -28,8 +28,9 @@ class Workload {
   void start_program(Machine machine);
   void plod(Actor& actor, Time step_ends);
   void act();
+  void meet_at_checkpoint();
   void act_alone(Actor& actor);
-  void publish(Actor& actor, const SubmissionPointer& submission);
+  void submit(Actor& actor, const Call& call);
   void insist(Process& process, const Call& call, const Timeline::Action& then);
   void observe(Machine machine, const std::function<void(Process&)>& then);
   [[nodiscard]] Edit draw_edit();

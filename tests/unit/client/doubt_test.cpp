@@ -4,34 +4,6 @@
 namespace pset {
 namespace {
 
-class ClientInDoubt : public ClientTest {
- protected:
-  // The call's request leaves the node, and then the call gives up.
-  RequestId leave_in_doubt(Call call) {
-    const CallId id = start(std::move(call));
-    const Submit submit = sent<Submit>().at(0);
-    client.receive(now, Refused{submit.request.id, submit.attempt, true});
-    EXPECT_EQ(status(id), PSET_UNKNOWN);
-    return submit.request.id;
-  }
-
-  void evict() {
-    Change eviction = version(2);
-    eviction.sets[0].splices = {{0, 0, {{2, 15}}}};
-    eviction.departed = {{{{1, 1}}, Cause::kFrozen}};
-    client.learn(entry(eviction));
-  }
-
-  void rejoin() {
-    const CallId call = start(JoinCall{});
-    client.learn(entry({.attached = {{sent<Submit>().at(0).request.id, ProcessId(17)}}}));
-    EXPECT_EQ(status(call), PSET_OK);
-  }
-
-  static CommitCall commit(int64_t value) { return {{{"a", Version(1)}, value}}; }
-  const MeetCall meet{{"a", Version(1)}};
-};
-
 TEST_F(ClientInDoubt, AnAttachTakesItsFirstDaemonsIdAndKeepsItUnderTheNext) {
   Client alone(2);
   std::ignore = alone.start(now, Client::open({.label = {0, 7}}), JoinCall{}, kNever);
@@ -49,7 +21,7 @@ TEST_F(ClientInDoubt, ACommitLearnsItsFateWhateverWasCommittedSince) {
   const RequestId sixth = leave_in_doubt(commit(6));
   client.learn(entry({.outcomes = {{fifth}}}));
   client.learn(entry(version(2)));
-  EXPECT_EQ(status(start(commit(5))), PSET_OK);
+  EXPECT_EQ(status_at_desk(start(commit(5))), PSET_OK);
   start(commit(6));
   EXPECT_EQ(sent<Submit>().at(0).request.id, sixth);
   start(commit(5));
@@ -69,10 +41,7 @@ TEST_F(ClientInDoubt, NoneOfVeryManyCommitsLosesItsFate) {
   for (int64_t value = 0; value < kMany; ++value) {
     client.cancel(start(commit(value)));
     const CallId repeat = start(commit(value));
-    for (const Submit& submit : sent<Submit>()) {
-      client.learn(entry({.outcomes = {{submit.request.id, PSET_SUPERSEDED}}}));
-    }
-    ASSERT_EQ(status(repeat), value % 7 == 0 ? PSET_SUPERSEDED : PSET_OK) << value;
+    ASSERT_EQ(status_at_desk(repeat), value % 7 == 0 ? PSET_SUPERSEDED : PSET_OK) << value;
   }
   EXPECT_EQ(status(start(commit(1))), PSET_PENDING);  // it has been told, so this is a new one
 }
@@ -193,7 +162,8 @@ TEST_F(ClientInDoubt, AMeetingWhoseOutcomeCanNoLongerBeFetchedIsUnknown) {
   client.receive(now, Farewell{PSET_ENDED, "over", 7, last.next()});
   client.disconnected(now, "gone");
   EXPECT_EQ(status(call), PSET_UNKNOWN);
-  const Answer next = answer(start(meet));
+  EXPECT_EQ(status(start(meet)), PSET_UNKNOWN);
+  const Answer next = answer(start(RebuildCall{"a"}));
   EXPECT_EQ(next.status, PSET_ENDED);
   EXPECT_EQ(next.value, 7);
 }
@@ -205,13 +175,14 @@ TEST_F(ClientInDoubt, ARequestWhoseAuthorTheLogHasPutOutIsNoLongerInDoubtOnAReti
   EXPECT_EQ(status(start(commit(5))), PSET_EVICTED);
 }
 
-TEST_F(ClientInDoubt, AFateThatIsOutOfReachIsUnknownOnceAndThenGivesTheReason) {
+TEST_F(ClientInDoubt, AFateThatIsOutOfReachStaysUnknown) {
   leave_in_doubt(commit(5));
   client.receive(now, Farewell{PSET_EVICTED, "retired", 0, last.next()});
   client.disconnected(now, "gone");
   EXPECT_EQ(status(start(commit(5))), PSET_UNKNOWN);
   const Answer repeat = answer(start(commit(5)));
-  EXPECT_EQ(repeat.status, PSET_EVICTED);
+  EXPECT_EQ(repeat.status, PSET_UNKNOWN);
+  EXPECT_EQ(status(start(LatestCall{})), PSET_EVICTED);
   EXPECT_THAT(repeat.message, testing::HasSubstr("whether its request took effect"));
 }
 

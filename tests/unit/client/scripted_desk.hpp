@@ -64,4 +64,43 @@ class ClientTest : public testing::Test {
   std::vector<AttachmentPointer> members;
 };
 
+class ClientInDoubt : public ClientTest {
+ protected:
+  // The call's request leaves the node, and then the call gives up.
+  RequestId leave_in_doubt(Call call) {
+    const CallId id = start(std::move(call));
+    const Submit submit = sent<Submit>().at(0);
+    client.receive(now, Refused{submit.request.id, submit.attempt, true});
+    EXPECT_EQ(status(id), PSET_UNKNOWN);
+    return submit.request.id;
+  }
+
+  void evict() {
+    Change eviction = version(2);
+    eviction.sets[0].splices = {{0, 0, {{2, 15}}}};
+    eviction.departed = {{{{1, 1}}, Cause::kFrozen}};
+    client.learn(entry(eviction));
+  }
+
+  void rejoin() {
+    const CallId call = start(JoinCall{});
+    client.learn(entry({.attached = {{sent<Submit>().at(0).request.id, ProcessId(17)}}}));
+    EXPECT_EQ(status(call), PSET_OK);
+  }
+
+  // The desk says that the client has all entries, and gives any request that outcome.
+  pset_status status_at_desk(CallId id, pset_status outcome = PSET_SUPERSEDED) {
+    for (const ToDesk& message : client.flush(now)) {
+      if (const auto* ask = std::get_if<AskLatest>(&message))
+        client.receive(now, LatestAnswer{ask->ask, last});
+      if (const auto* submit = std::get_if<Submit>(&message))
+        client.learn(entry({.outcomes = {{submit->request.id, outcome}}}));
+    }
+    return status(id);
+  }
+
+  static CommitCall commit(int64_t value) { return {{{"a", Version(1)}, value}}; }
+  const MeetCall meet{{"a", Version(1)}};
+};
+
 }  // namespace pset

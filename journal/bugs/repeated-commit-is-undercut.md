@@ -1,0 +1,10 @@
+# A repeated commit said OK, and spares got the older value
+
+- **Found by** a model tester of the clients.
+- **Showed as** a commit of 10 in doubt, a meeting on 5, a repeat that said OK, and spares that were given 5.
+- **Cause.** The repeat gave the first try's outcome, whatever had happened since.
+- **Fix.** The replica follows each name's last value. A repeat asks for 'latest', since its node may not have heard of that meeting, and commits afresh if the value is now lower.
+  The simulator then showed that a repeat after a rejoin gave the former id's `EVICTED`. That is tried afresh too.
+- **Not done.** Always committing afresh would say `SUPERSEDED` of a value that stands, and would lower a greater value that a meeting has agreed on.
+- **Cost.** A repeat takes one 'latest', and stays `UNKNOWN` without a majority.
+- **Tests.** `Sequel.ARepeatedCommit*`; the planted bug `trust-undercut-commit`.
