@@ -10,4 +10,4 @@ Rank 0 read nothing, and the job ended with 0, if it had moved to a launcher wit
 | A growing stream | No byte and no end is given before a mark covers it. A stream that has not doubled gets one a second | One for each piece: a round of the log for each line. Marks that lag: [they missed differences](bugs/inputs-pass-as-equal.md) |
 | When to fail | When rank 0 reads. It is offered one blank and no end | At the restart: most programs never read, and launchers started by a loop over `ssh` have different leftovers as input |
 
-A launcher that is lost before its rank 0 has started leaves no mark, so the job then has the next launcher's input.
+A launcher that is lost before its rank 0 has started leaves no mark, so the job then has the next launcher's input, [unless that is empty](bugs/first-launchers-loss-empties-the-input.md).

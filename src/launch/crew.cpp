@@ -33,7 +33,8 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource
       leavers_(leavers),
       events_(events),
       pmix_library_(modern_pmix_of(plan.programs)) {
-  if (plan.keep) keep_ = std::make_unique<Keeper>(plan, scratch.make_folder(), output, events);
+  if (plan.keep)
+    keep_ = std::make_unique<Keeper>(plan, scratch.make_lasting_folder(), output, events);
   tidy();
 }
 
@@ -201,9 +202,12 @@ void Crew::report(const Ranks::Ended& ended, Time now) {
 }
 
 bool Crew::restore_files() {
-  const Result<bool> removed = scratch_.restore();
-  if (!removed) events_.emplace_back(Unfit{removed.error().message});
-  if (!removed || !*removed) return false;
+  const Result<Scratch::Damage> damage = scratch_.restore();
+  if (!damage) events_.emplace_back(Unfit{damage.error().message});
+  if (!damage || *damage == Scratch::Damage::kNone) return false;
+  // An MPI library that made its folder again would make it in the other user's.
+  if (*damage == Scratch::Damage::kMoved && present_)
+    events_.emplace_back(RankFailed{Ending::Kind::kServerLost, present_->world.local[0].rank});
   // The next world's PMIx server has lost its own files too.
   if (const auto kit = std::exchange(next_, std::nullopt)) litter_.push_back(kit->folder);
   return true;
@@ -270,7 +274,7 @@ Result<> Crew::write_files(const World& world, const Descriptor& world_file,
 
 Result<std::unique_ptr<Input>> Crew::open_input(const World& world) const {
   if (world.local[0].rank != 0) return nullptr;
-  return Input::open(input_, plan_.dir, world.set);
+  return Input::open(input_, plan_, world.set);
 }
 
 void Crew::start_next_rank(Time now) {

@@ -44,6 +44,16 @@ std::string differs(const InputSource& source, const InputMark& earlier) {
       describe({.size = source.size(), .terminal = source.is_terminal()}), describe(earlier));
 }
 
+constexpr const char* kUnknownInput =
+    "rank 0 reads its input, but this launcher has none, and the one that was to run rank 0 never "
+    "showed its own; give every launcher the same input";
+
+// It leaves the error in the stream, for later worlds to find.
+bool has_failed(int stream) {
+  pollfd watched{stream};
+  return poll(&watched, 1, 0) > 0 && (watched.revents & POLLERR) != 0;
+}
+
 std::string too_long() {
   return fmt::format(
       "cannot give rank 0 its input again: an earlier world read more from a pipe than could be "
@@ -53,16 +63,17 @@ std::string too_long() {
 
 }  // namespace
 
-Input::Input(const InputSource& source, std::filesystem::path dir, SetName world)
+Input::Input(const InputSource& source, const Plan& plan, SetName world)
     : source_(source),
-      dir_(std::move(dir)),
+      dir_(plan.dir),
+      is_the_jobs_(plan.has_the_jobs_input()),
       world_(std::move(world)),
       stop_(eventfd(0, EFD_CLOEXEC)),
       bell_(eventfd(0, EFD_CLOEXEC)) {}
 
-Result<std::unique_ptr<Input>> Input::open(const InputSource& source,
-                                           const std::filesystem::path& dir, const SetName& world) {
-  std::unique_ptr<Input> input(new Input(source, dir, world));
+Result<std::unique_ptr<Input>> Input::open(const InputSource& source, const Plan& plan,
+                                           const SetName& world) {
+  std::unique_ptr<Input> input(new Input(source, plan, world));
   std::array<int, 2> ends{};
   if (!input->stop_ || !input->bell_ || pipe2(ends.data(), O_CLOEXEC) != 0) {
     return fail_errno("make a pipe for input");
@@ -112,14 +123,13 @@ bool Input::agree_with_log() {
     if (!pause(kLongestPause)) return false;
   }
   logged_ = status->input;
-  if (!logged_) return true;
+  if (!logged_ && is_the_jobs_) return true;
+  if (!logged_) {
+    return await_size(1) && (source_.size() > 0 || source_.is_terminal() || refuse(kUnknownInput));
+  }
   const InputMark earlier = *logged_;
   if (earlier.size == kUnkept.size) return refuse(too_long());
-  for (Duration waited{};
-       waited < kCatchUpLimit && source_.may_grow() && source_.size() < earlier.size;
-       waited += 10 * kShortestPause) {
-    if (!pause(10 * kShortestPause)) return false;
-  }
+  if (!await_size(earlier.size)) return false;
   const uint64_t size = source_.size();
   if (source_.is_terminal() != earlier.terminal || size < earlier.size ||
       (size > earlier.size && !earlier.partial)) {
@@ -129,9 +139,20 @@ bool Input::agree_with_log() {
   return own && (own->digest == earlier.digest || refuse(differs(source_, earlier)));
 }
 
-std::optional<InputMark> Input::mark(uint64_t size) const {
+bool Input::await_size(uint64_t size) const {
+  for (Duration waited{}; waited < kCatchUpLimit && source_.may_grow() && source_.size() < size;
+       waited += 10 * kShortestPause) {
+    if (!pause(10 * kShortestPause)) return false;
+  }
+  return true;
+}
+
+std::optional<InputMark> Input::mark(uint64_t size) {
   if (world_.version == Version()) return InputMark{.size = size, .partial = true};  // never logged
-  return source_.mark(size, [this] { return pause({}); });
+  const Result<InputMark> mark = source_.mark(size, [this] { return pause({}); });
+  if (mark) return *mark;
+  std::ignore = refuse(mark.error().message);
+  return std::nullopt;
 }
 
 bool Input::log_mark(const InputMark& mark) {
@@ -188,14 +209,16 @@ bool Input::feed_rest() {
   if (source_.kind() != InputSource::Kind::kStream) return log_all();
   if (!await(STDIN_FILENO, POLLIN)) return false;
   if (unread_in(STDIN_FILENO) == 0) {
+    if (has_failed(STDIN_FILENO)) return refuse(std::string(kBrokenInput));
     const std::optional<InputMark> all = mark(source_.size());
     return all && log_mark({.size = all->size, .digest = all->digest, .partial = false});
   }
   if (!log_mark(kUnkept)) return false;
   while (await(STDIN_FILENO, POLLIN)) {
-    std::string piece(unread_in(STDIN_FILENO), '\0');
+    std::string piece(std::max(unread_in(STDIN_FILENO), 1), '\0');
     const ssize_t count = read(STDIN_FILENO, piece.data(), piece.size());
-    if (count <= 0) return true;
+    if (count < 0 && errno == EAGAIN) continue;
+    if (count <= 0) return count == 0 || refuse(std::string(kBrokenInput));
     if (!give(std::string_view(piece).substr(0, count))) return false;
   }
   return false;

@@ -1,6 +1,7 @@
 // The standard input of one world's rank 0. Every world reads the same bytes, or else the job
 // fails: a rank 0 is given no byte, and no end, until the log has a mark that covers it, and later
-// worlds' launchers hold their own input against that.
+// worlds' launchers hold their own input against that. While there is no mark, an empty input
+// stands only for the launcher that was to run rank 0.
 #pragma once
 
 #include <atomic>
@@ -11,16 +12,16 @@
 #include <thread>
 
 #include "launch/input_source.hpp"
+#include "launch/plan.hpp"
 #include "launch/poller.hpp"
 
 namespace pset::launch {
 
 class Input {
  public:
-  // `source` must outlive the result. `dir` is the daemon's.
+  // `source` must outlive the result.
   [[nodiscard]] static Result<std::unique_ptr<Input>> open(const InputSource& source,
-                                                           const std::filesystem::path& dir,
-                                                           const SetName& world);
+                                                           const Plan& plan, const SetName& world);
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
   ~Input();
@@ -34,7 +35,7 @@ class Input {
   [[nodiscard]] std::optional<std::string> take_failure();
 
  private:
-  Input(const InputSource& source, std::filesystem::path dir, SetName world);
+  Input(const InputSource& source, const Plan& plan, SetName world);
 
   // These run on the thread. Those that return bool give false once there is no more to do.
   void run();
@@ -42,7 +43,8 @@ class Input {
   [[nodiscard]] bool log_mark(const InputMark& mark);
   [[nodiscard]] bool log_all();
   [[nodiscard]] bool cover(uint64_t size);
-  [[nodiscard]] std::optional<InputMark> mark(uint64_t size) const;
+  [[nodiscard]] bool await_size(uint64_t size) const;
+  [[nodiscard]] std::optional<InputMark> mark(uint64_t size);
   [[nodiscard]] bool feed_recorded();
   [[nodiscard]] bool feed_rest();
   [[nodiscard]] bool give(std::string_view bytes) const;
@@ -53,6 +55,7 @@ class Input {
 
   const InputSource& source_;
   std::filesystem::path dir_;
+  bool is_the_jobs_;
   SetName world_;
   Descriptor direct_;  // the source itself, if the rank can read that
   Descriptor outlet_;  // or else a pipe

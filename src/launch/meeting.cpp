@@ -1,6 +1,7 @@
 #include "launch/meeting.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "launch/member_runs.hpp"
 #include "launch/requests.hpp"
@@ -23,14 +24,27 @@ uint32_t node_of(pset_process& reader, uint32_t member) {
   return info.node;
 }
 
-NodeMap nodes_of(pset_process& reader, const pset_set& set) {
+std::vector<NodeMap::Run> nodes_of(pset_process& reader, const pset_set& set) {
   std::vector<NodeMap::Run> runs;
   for_each_member_run(reader, set, [&](const MemberRun& run) {
     const uint32_t node = run.first ? run.first->node : 0;
     if (runs.empty() || runs.back().node != node) runs.push_back({node});
     runs.back().ranks += run.count;
   });
-  return NodeMap(runs);
+  return runs;
+}
+
+// In the order of their first ranks. None if one can't be found out.
+std::vector<std::string> hosts_of(const Plan& plan, const std::vector<NodeMap::Run>& runs) {
+  std::vector<std::string> names;
+  std::set<uint32_t> seen;
+  for (const NodeMap::Run& run : runs) {
+    if (!seen.insert(run.node).second) continue;
+    const std::optional<Host> host = plan.host_of(NodeId(run.node));
+    if (!host) return {};
+    names.push_back(host->name.substr(0, host->name.find(':')));
+  }
+  return names;
 }
 
 std::string name_of(pset_process& reader, const pset_result& meeting, uint32_t rank) {
@@ -65,16 +79,19 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
   if (const size_t size = pset_set_size(meeting.set); size > kMaxWorldSize) {
     return fail(PSET_BAD_ARGUMENT, "a world has {} ranks at most, not {}", kMaxWorldSize, size);
   }
+  const std::vector<NodeMap::Run> nodes = nodes_of(reader, *meeting.set);
   World world{.set = {plan.set, Version(pset_set_version(meeting.set))},
               .stamp = pset_set_stamp(meeting.set),
               .restarts = pset_set_meetings(meeting.set) - 1,
               .shape = meeting.set->set->digest,
-              .nodes = nodes_of(reader, *meeting.set),
-              .long_pmi_lines = plan.long_pmi_lines};
+              .nodes = NodeMap(nodes),
+              .long_pmi_lines = plan.long_pmi_lines,
+              .hosts = hosts_of(plan, nodes)};
   if (const int64_t value = pset_set_committed(meeting.set); value != PSET_NO_VALUE) {
     world.checkpoint = value;
   }
-  world.root = plan.address_of(NodeId(node_of(reader, pset_set_member(meeting.set, 0))));
+  if (const auto root = plan.host_of(NodeId(node_of(reader, pset_set_member(meeting.set, 0)))))
+    world.root = root->address;
   for (uint32_t slot = 0; slot < slot_ids.size(); ++slot) {
     const int64_t rank = pset_set_rank(meeting.set, slot_ids[slot]);
     if (rank < 0) continue;

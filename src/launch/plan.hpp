@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "agreement/entry.hpp"
 #include "base/ids.hpp"
 #include "keep/service.hpp"
 #include "launch/binder.hpp"
@@ -39,6 +40,7 @@ struct Plan {
   JobId job;
   std::vector<std::string> layout_sets;
   uint32_t layout_ranks = 0;
+  uint32_t root_rank = 0;  // in the layout, of the first world's rank 0
   uint32_t slots = 1;
   uint32_t first_rank = 0;  // in the layout, of slot 0
   std::vector<Program> programs;
@@ -66,8 +68,13 @@ struct Plan {
   Duration patience = std::chrono::seconds(60);
   // Those of the first processes to attach to the job. It may take a while.
   std::function<std::vector<std::string>()> contacts_in_order;
-  // Of a node's daemon, if that can be found out.
-  std::function<std::optional<Address>(NodeId)> address_of;
+  // Of a node, if that can be found out.
+  std::function<std::optional<Host>(NodeId)> host_of;
+
+  // Whether the user must have given the job's input to this launcher, if to any.
+  [[nodiscard]] bool has_the_jobs_input() const {
+    return !shared_file.empty() || (root_rank >= first_rank && root_rank - first_rank < slots);
+  }
 };
 
 }  // namespace pset::launch

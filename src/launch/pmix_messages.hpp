@@ -11,6 +11,8 @@
 
 namespace pset::launch {
 
+// Names pset-pmix's folder. Other users can read a command line, and the path is secret.
+constexpr const char* kFolderVariable = "PSET_PMIX_FOLDER";
 // On pset-pmix's command line: the ranks load the same libpmix, of version 5 or later.
 constexpr std::string_view kSameLibraryFlag = "--same-library";
 

@@ -48,6 +48,31 @@ std::string list_with_repeats(const std::vector<uint32_t>& counts) {
   return fmt::to_string(fmt::join(parts, ","));
 }
 
+// Likewise "nid[007,001-004],login", since a variable holds only 128 KiB.
+std::string host_list(const std::vector<std::string>& hosts) {
+  constexpr size_t kMaxDigits = 9;
+  std::string list;
+  std::optional<std::string> open;  // the stem before the last bracket, if the list ends in one
+  std::string last;                 // that bracket's last number
+  for (const std::string& host : hosts) {
+    const std::string stem = host.substr(0, host.find_last_not_of("0123456789") + 1);
+    const std::string number = host.substr(stem.size());
+    if (number.empty() || number.size() > kMaxDigits || hosts.size() == 1) {
+      list += ',' + host;
+      open.reset();
+    } else if (std::exchange(open, stem) != stem) {
+      list += fmt::format(",{}[{}]", stem, number);
+    } else {
+      const bool follows = number.size() == last.size() && std::stoi(number) == std::stoi(last) + 1;
+      list.pop_back();
+      if (follows && list.ends_with('-' + last)) list.resize(list.size() - last.size() - 1);
+      list += fmt::format("{}{}]", follows ? '-' : ',', number);
+    }
+    last = number;
+  }
+  return list.erase(0, 1);
+}
+
 std::vector<Fact> facts_about(const World& world, const LocalRank& rank) {
   const std::vector<uint32_t> ranks_by_node = world.ranks_by_node();
   std::vector<uint32_t> neighbours;
@@ -70,7 +95,8 @@ std::vector<Fact> facts_about(const World& world, const LocalRank& rank) {
       {std::to_string(world.node_of(rank.rank)), {}, {"SLURM_NODEID", "PALS_NODEID"}},
       {std::to_string(ranks_by_node.size()),
        {},
-       {"SLURM_NNODES", "SLURM_STEP_NUM_NODES", "FLUX_JOB_NNODES"}},
+       {"SLURM_NNODES", "SLURM_STEP_NUM_NODES", "SLURM_JOB_NUM_NODES", "FLUX_JOB_NNODES"}},
+      {host_list(world.hosts), {}, {"SLURM_STEP_NODELIST", "SLURM_NODELIST", "SLURM_JOB_NODELIST"}},
       {list_with_repeats(ranks_by_node), {}, {"SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"}},
       {fmt::to_string(fmt::join(neighbours, ",")), {}, {"SLURM_GTIDS"}}};
 }
@@ -80,6 +106,7 @@ std::vector<Fact> facts_about(const World& world, const LocalRank& rank) {
 Variables rank_variables(const World& world, const LocalRank& rank) {
   Variables variables;
   for (const Fact& fact : facts_about(world, rank)) {
+    if (fact.value.empty()) continue;
     for (const char* name : fact.names) variables[name] = fact.value;
     for (const char* name : fact.schedulers_names) {
       if (std::getenv(name) != nullptr) variables[name] = fact.value;

@@ -1,26 +1,14 @@
 #include "launch/reports.hpp"
 
-#include <random>
-
 #include "launch/connection.hpp"
+#include "launch/random_name.hpp"
 
 namespace pset::launch {
 
 Result<Reports> Reports::open() {
-  std::random_device random;
-  std::string name = fmt::format("pset-{:08x}{:08x}", random(), random());
-  return open_at(report_address(name.c_str())).map([&](Reports reports) {
-    reports.name_ = std::move(name);
-    return reports;
-  });
-}
-
-Result<Reports> Reports::open_for_warden(const std::string& setting) {
-  return open_at(wardens_address(report_address(&setting[setting.rfind(':') + 1])));
-}
-
-Result<Reports> Reports::open_at(const sockaddr_un& address) {
   Reports reports;
+  reports.name_ = "pset-" + random_name();
+  const sockaddr_un address = report_address(reports.name_.c_str());
   reports.socket_ = Descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   name_senders(reports.descriptor());
   if (bind(reports.descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address) !=
@@ -31,7 +19,11 @@ Result<Reports> Reports::open_at(const sockaddr_un& address) {
 }
 
 std::string Reports::setting(size_t position, uint32_t world_size) const {
-  return fmt::format("{}:{}:{}", position, world_size, name_);
+  return fmt::format("{}:{}::{}", position, world_size, name_);
+}
+
+void Reports::name_as_warden(std::string& setting) const {
+  setting.insert(setting.rfind(':'), name_);
 }
 
 std::vector<std::pair<pid_t, Report>> Reports::take() const {

@@ -12,18 +12,16 @@ namespace pset::launch {
 class Reports {
  public:
   [[nodiscard]] static Result<Reports> open();
-  // `setting` is from the launcher's setting().
-  [[nodiscard]] static Result<Reports> open_for_warden(const std::string& setting);
 
   // The value of kLauncherVariable for one rank.
   [[nodiscard]] std::string setting(size_t position, uint32_t world_size) const;
+  // Adds this socket to what the launcher's setting() has given.
+  void name_as_warden(std::string& setting) const;
   [[nodiscard]] int descriptor() const { return socket_.get(); }
   // Those that have come, each with its sender.
   [[nodiscard]] std::vector<std::pair<pid_t, Report>> take() const;
 
  private:
-  [[nodiscard]] static Result<Reports> open_at(const sockaddr_un& address);
-
   std::string name_;
   Descriptor socket_;
 };

@@ -8,6 +8,8 @@
 #include <regex>
 
 #include "launch/connection.hpp"
+#include "launch/environment.hpp"
+#include "launch/random_name.hpp"
 
 namespace pset::launch {
 namespace {
@@ -18,6 +20,7 @@ constexpr const char* kSharedMemory = "/dev/shm";
 constexpr std::string_view kOurPrefix = "pset-launch-";
 // It is put in such a folder once that is locked.
 constexpr const char* kMark = "made-by-pset-launch";
+constexpr const char* kLastingFolder = "1";
 
 // What the libraries that can't be told to use our folder call their files.
 bool is_mpi_name(const std::string& name) {
@@ -51,7 +54,9 @@ void remove_if_abandoned(const fs::path& path, const timespec& since) {
 
 void remove_with_litter(const fs::path& folder, const timespec& since, bool of_launchers_too) {
   std::error_code ignored;
-  fs::remove_all(folder, ignored);
+  struct stat status {};
+  if (lstat(folder.c_str(), &status) == 0 && status.st_uid == geteuid())
+    fs::remove_all(folder, ignored);
   for (const fs::path& path : fs::directory_iterator(kSharedMemory, ignored)) {
     if (of_launchers_too || !path.filename().native().starts_with(kOurPrefix))
       remove_if_abandoned(path, since);
@@ -73,22 +78,36 @@ Result<> write_file(const fs::path& path, std::string_view bytes) {
 Result<std::unique_ptr<Scratch>> Scratch::open(const fs::path& dir) {
   std::unique_ptr<Scratch> scratch(new Scratch);
   clock_gettime(CLOCK_REALTIME_COARSE, &scratch->made_);  // as files' times are
+  scratch->link_ = dir / ("launch-" + random_name());
+  return scratch->make_root().map([&] { return std::move(scratch); });
+}
+
+Result<> Scratch::make_root() {
   std::string root = fmt::format("{}/{}XXXXXX", kSharedMemory, kOurPrefix);
   if (mkdtemp(root.data()) == nullptr) return fail_errno("make a folder in /dev/shm");
-  scratch->root_ = root;
-  scratch->link_ = dir / ("launch-" + root.substr(root.rfind('-') + 1));
-  if (symlink(root.c_str(), scratch->link_.c_str()) != 0) {
-    return fail_errno("write in " + dir.string());
+  root_ = root;
+  worlds_ = root_ / random_name();
+  files_.clear();
+  unlink(link_.c_str());
+  if (symlink(root.c_str(), link_.c_str()) != 0) {
+    return fail_errno("write in " + link_.parent_path().string());
   }
-  return scratch->lock_root()
-      .and_then([&] { return scratch->put(scratch->root_ / kMark, ""); })
-      .map([&] { return std::move(scratch); });
+  return lock_root().and_then([&] { return put(root_ / kMark, ""); });
 }
 
 Result<> Scratch::lock_root() {
-  lock_ = Descriptor(::open(root_.c_str(), O_RDONLY | O_CLOEXEC));
-  return lock_ && flock(lock_.get(), LOCK_EX) == 0 ? Result<>()
-                                                   : fail_errno("lock " + root_.string());
+  Descriptor root(::open(root_.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  // Ranks hold paths with the descriptor's number.
+  if (!root || flock(root.get(), LOCK_EX) != 0 ||
+      (lock_ && dup3(root.get(), lock_.get(), O_CLOEXEC) < 0)) {
+    return fail_errno("lock " + root_.string());
+  }
+  if (!lock_) lock_ = std::move(root);
+  return {};
+}
+
+fs::path Scratch::through_lock(const fs::path& path) const {
+  return path_of(lock_) / path.lexically_relative(root_);
 }
 
 // Its name alone would not tell: once the folder is gone, anybody can make another there.
@@ -100,31 +119,40 @@ bool Scratch::has_root() const {
 Scratch::~Scratch() { remove_remains(remains()); }
 
 fs::path Scratch::make_folder() {
-  fs::path folder = root_ / std::to_string(++folders_);
-  mkdirat(lock_.get(), folder.filename().c_str(), 0700);  // restore() tells if the root is gone
+  fs::path folder = worlds_ / std::to_string(++folders_);
+  std::error_code ignored;  // restore() tells if the root is gone
+  fs::create_directories(through_lock(folder), ignored);
   return folder;
 }
 
-Result<> Scratch::put(const fs::path& file, std::string bytes) {
-  return write_file(file, files_[file] = std::move(bytes));
+fs::path Scratch::make_lasting_folder() {
+  mkdirat(lock_.get(), kLastingFolder, 0700);
+  return through_lock(root_ / kLastingFolder);
 }
 
-Result<bool> Scratch::restore() {
+Result<> Scratch::put(const fs::path& file, std::string bytes) {
+  return write_file(through_lock(file), files_[file] = std::move(bytes));
+}
+
+Result<Scratch::Damage> Scratch::restore() {
   if (!has_root()) {
-    if (mkdir(root_.c_str(), 0700) != 0) return fail_errno("make " + root_.string() + " again");
+    if (mkdir(root_.c_str(), 0700) != 0) return make_root().map([] { return Damage::kMoved; });
     if (Result<> locked = lock_root(); !locked) return tl::unexpected(locked.error());
   }
-  bool missed = false;
+  Damage damage = Damage::kNone;
   for (const auto& [file, bytes] : files_) {
     if (access(file.c_str(), F_OK) == 0) continue;
-    missed = true;
-    const fs::path folder = file.parent_path();
-    if (folder != root_ && mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST && errno != ENOENT) {
-      return fail_errno("make " + folder.string());
+    damage = Damage::kMended;
+    const fs::path path = through_lock(file);
+    std::error_code error;
+    fs::create_directories(path.parent_path(), error);
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return fail(PSET_SYSTEM_ERROR, "cannot make {}: {}", file.parent_path().string(),
+                  error.message());
     }
-    if (Result<> done = write_file(file, bytes); !done) return tl::unexpected(done.error());
+    if (Result<> done = write_file(path, bytes); !done) return tl::unexpected(done.error());
   }
-  return missed;
+  return damage;
 }
 
 void Scratch::remove(const fs::path& folder) {

@@ -1,4 +1,8 @@
 // A launcher's folder in /dev/shm.
+//
+// Every user can see its name, and can take that once a logout has removed the folder. So no path
+// that ranks hold can be guessed from the name: a world's folder lies below a secret one, and the
+// lasting folder, whose path shows in ranks' commands, is reached through a descriptor of ours.
 #pragma once
 
 #include <filesystem>
@@ -12,6 +16,12 @@ namespace pset::launch {
 
 class Scratch {
  public:
+  enum class Damage : uint8_t {
+    kNone,
+    kMended,  // the files that were put are back, and others stay lost
+    kMoved    // to another name, so all worlds' folders are lost for good
+  };
+
   // A link to the folder is kept in `dir`, for a scheduler that kills the backstop too.
   [[nodiscard]] static Result<std::unique_ptr<Scratch>> open(const std::filesystem::path& dir);
   Scratch(const Scratch&) = delete;
@@ -24,21 +34,25 @@ class Scratch {
 
   // An empty folder for one world.
   [[nodiscard]] std::filesystem::path make_folder();
-  // Writes a file in such a folder, and keeps its bytes for restore().
+  // The one for what outlasts worlds. Its path holds even if the root has moved.
+  [[nodiscard]] std::filesystem::path make_lasting_folder();
+  // Writes a file in a world's folder, and keeps its bytes for restore().
   [[nodiscard]] Result<> put(const std::filesystem::path& file, std::string bytes);
   // Removes the folder, and what MPI libraries have left beside ours.
   void remove(const std::filesystem::path& folder);
 
-  // systemd-logind empties a user's /dev/shm when they log out. This brings back our own folder and
-  // the files that were put in it, and returns whether any was missing. Other files stay lost.
-  [[nodiscard]] Result<bool> restore();
+  // systemd-logind empties a user's /dev/shm when they log out. This brings back our own folder.
+  [[nodiscard]] Result<Damage> restore();
 
  private:
   Scratch() = default;
   [[nodiscard]] bool has_root() const;
+  [[nodiscard]] Result<> make_root();
   [[nodiscard]] Result<> lock_root();
+  [[nodiscard]] std::filesystem::path through_lock(const std::filesystem::path& path) const;
 
   std::filesystem::path root_;
+  std::filesystem::path worlds_;  // the secret folder
   std::filesystem::path link_;
   Descriptor lock_;  // on the root, to show that it is in use
   std::map<std::filesystem::path, std::string> files_;

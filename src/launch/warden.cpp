@@ -102,7 +102,8 @@ void be_backstop(pid_t warden, LeaseGuard& guard) {
 
 class Warden {
  public:
-  Warden(pid_t backstop, const Permit& permit) : backstop_(backstop), permit_(permit) {}
+  Warden(pid_t backstop, const Permit& permit, Reports reports)
+      : backstop_(backstop), permit_(permit), reports_(std::move(reports)) {}
 
   void run() {
     const auto note = [](const Exit& exit) {
@@ -112,7 +113,7 @@ class Warden {
       Poller poller;
       poller.add(signals_.get(), [] {});
       poller.add(STDIN_FILENO, [this] { take_parcel(); });
-      if (reports_) poller.add(reports_->descriptor(), [] {});
+      poller.add(reports_.descriptor(), [] {});
       poller.run(kTieInterval);
       take_signals(signals_);
       tie_groups();
@@ -123,8 +124,7 @@ class Warden {
 
  private:
   void tie_groups() {
-    if (!reports_) return;
-    for (const auto& [leader, report] : reports_->take()) ties_.tie_group_of(leader);
+    for (const auto& [leader, report] : reports_.take()) ties_.tie_group_of(leader);
     if (current_time() < sweep_at_) return;
     ties_.sweep();
     sweep_at_ = current_time() + kTieInterval;
@@ -160,11 +160,7 @@ class Warden {
                     .shares_session = true};
     for (const std::string& setting : order.settings) add_setting(command.variables, setting);
     for (const auto& [number, file] : files_) command.descriptors[number] = file.get();
-    if (!reports_) {
-      Result<Reports> opened = Reports::open_for_warden(command.variables[kLauncherVariable]);
-      if (!opened) return tl::unexpected(opened.error());
-      reports_ = *std::move(opened);
-    }
+    reports_.name_as_warden(command.variables[kLauncherVariable]);
     return GroupTie::open().and_then([&](GroupTie&& tie) {
       // The child looks at the permit itself. If it holds then, the guard will find the child.
       command.before_exec = [&] {
@@ -183,9 +179,9 @@ class Warden {
 
   pid_t backstop_;
   const Permit& permit_;
+  Reports reports_;
   Descriptor signals_ = open_signals();
   std::map<int, Descriptor> files_;  // of the next order
-  std::optional<Reports> reports_;   // from the first order on
   std::map<std::string, Linkage> linkages_;
   GroupTies ties_;
   Time sweep_at_;
@@ -243,7 +239,8 @@ void serve_if_warden(int argc, char** argv) {
   if (warden == 0) {
     take_post("pset-warden");
     raise_file_limit();  // for the ties
-    Warden(backstop, **permit).run();
+    if (Result<Reports> reports = Reports::open())
+      Warden(backstop, **permit, *std::move(reports)).run();
     std::_Exit(1);
   }
   if (warden > 0) be_backstop(warden, *guard);

@@ -40,9 +40,11 @@ struct World {
   NodeMap nodes;
   std::vector<LocalRank> local;  // in rank order
   std::optional<DeclaredWorld> in_place;
-  bool long_pmi_lines = false;  // its ranks can read them
-  std::optional<Address> root;  // of rank 0's daemon
-  PSET_FIELDS(set, stamp, restarts, checkpoint, shape, nodes, local, in_place, long_pmi_lines, root)
+  bool long_pmi_lines = false;     // its ranks can read them
+  std::optional<Address> root;     // of rank 0's daemon
+  std::vector<std::string> hosts;  // the nodes' names, in their order; none if unknown
+  PSET_FIELDS(set, stamp, restarts, checkpoint, shape, nodes, local, in_place, long_pmi_lines, root,
+              hosts)
 
   [[nodiscard]] uint32_t size() const { return in_place ? in_place->size : nodes.size(); }
   [[nodiscard]] bool is_local(uint32_t rank) const {

@@ -23,7 +23,8 @@ constexpr std::array kWarnings{SIGUSR1, SIGUSR2, SIGXCPU, SIGALRM, SIGURG};
   return std::ranges::count(kWarnings, signal) > 0;
 }
 
-// Holds "POSITION:SIZE:SOCKET". SIZE is what MPI_COMM_WORLD's must be, or 0 for any.
+// Holds "POSITION:SIZE:WARDEN:SOCKET". SIZE is what MPI_COMM_WORLD's must be, or 0 for any. The
+// last two name sockets, and a task has no WARDEN.
 constexpr const char* kLauncherVariable = "PSET_LAUNCHER";
 
 struct Report {
@@ -51,16 +52,11 @@ struct Report {
   std::chrono::steady_clock::time_point sent;
 };
 
-// It is abstract, so nobody's cleaning of a folder removes it.
+// It is abstract, so nobody's cleaning of a folder removes it. A colon ends the name.
 [[nodiscard]] inline sockaddr_un report_address(const char* socket) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  std::memcpy(&address.sun_path[1], socket, strnlen(socket, sizeof address.sun_path - 1));
-  return address;
-}
-
-// The warden's socket, beside the launcher's.
-[[nodiscard]] inline sockaddr_un wardens_address(sockaddr_un address) {
-  address.sun_path[sizeof address.sun_path - 1] = 'w';
+  std::memcpy(&address.sun_path[1], socket,
+              std::min(std::strcspn(socket, ":"), sizeof address.sun_path - 1));
   return address;
 }
 

@@ -17,12 +17,12 @@ class JobHosts {
 
   // Nodes with loopback addresses are pretend nodes on one machine.
   [[nodiscard]] launch::MachinePart part_of(const admin::Status& daemon) const;
-  // Of its daemon. For a node that was added, it asks ours. Nothing if that does not answer.
-  [[nodiscard]] std::optional<Address> address_of(NodeId node);
+  // For a node that was added, it asks our daemon. Nothing if that does not answer.
+  [[nodiscard]] std::optional<Host> host_of(NodeId node);
 
  private:
   std::filesystem::path dir_;
-  std::vector<Address> addresses_;  // by node
+  std::vector<Host> hosts_;  // by node
   uint32_t first_nodes_ = 0;
 };
 

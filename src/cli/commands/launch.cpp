@@ -70,6 +70,14 @@ Layout layout_in(const Entry& first) {
   return {};
 }
 
+// The layout's rank that comes first in the set. A union begins with its first parent.
+uint32_t root_rank_of(const Layout& layout, const std::string& name) {
+  const auto set = std::ranges::find(layout.sets, name, &LayoutSet::name);
+  if (set == layout.sets.end()) return 0;
+  if (!set->parents.empty()) return root_rank_of(layout, set->parents[0]);
+  return set->ranks.empty() ? 0 : set->ranks[0].first;
+}
+
 // Of the processes that have attached, in the log's order, as far as this node's disk has it.
 std::vector<std::string> contacts_in(const std::filesystem::path& dir) {
   std::vector<std::string> contacts;
@@ -107,7 +115,8 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.binder = flags.binding.binder(hosts.part_of(status), flags.slots,
                                      launch::is_on_veth(ip_of(status.host.address)));
   if (plan.slots == 0) plan.slots = std::min(plan.binder.usual_slots(), launch::kMaxSlots);
-  plan.address_of = [&](NodeId node) { return hosts.address_of(node); };
+  plan.root_rank = root_rank_of(layout, plan.set);
+  plan.host_of = [&](NodeId node) { return hosts.host_of(node); };
   plan.dir = context.dir;
   plan.job = status.job;
   plan.exported = std::move(exported);

@@ -1,4 +1,4 @@
-// pset-pmix FOLDER [--same-library]: a PMIx server for one node's ranks of one world. Only `pset
+// pset-pmix [--same-library]: a PMIx server for one node's ranks of one world. Only `pset
 // launch` starts it, talks to it on its standard input, and kills it.
 #include <hwloc.h>
 #include <pmix_server.h>
@@ -202,8 +202,9 @@ void serve(const std::string& folder, bool same_library) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc < 2 || argv[1][0] != '/') throw std::runtime_error("only pset launch starts this");
-    pset::launch::serve(argv[1], argc > 2 && argv[2] == pset::launch::kSameLibraryFlag);
+    const char* folder = std::getenv(pset::launch::kFolderVariable);
+    if (folder == nullptr) throw std::runtime_error("only pset launch starts this");
+    pset::launch::serve(folder, argc > 1 && argv[1] == pset::launch::kSameLibraryFlag);
   } catch (const std::exception& error) {
     fmt::print(stderr, "pset-pmix: {}\n", error.what());
   }

@@ -18,7 +18,8 @@ Launcher find_launcher() {
   if (*rest != ':') return {};
   found.world_size = static_cast<int>(std::strtol(rest + 1, &rest, 10));
   if (*rest != ':') return {};
-  found.address = launch::report_address(rest + 1);
+  found.warden = launch::report_address(rest + 1);
+  found.address = launch::report_address(std::strrchr(rest, ':') + 1);
   return found;
 }
 
@@ -35,8 +36,8 @@ const Launcher& launcher() {
 bool tell(Report::Kind kind, int value, int child) {
   if (launcher().setting[0] == '\0') return false;
   const bool for_warden = kind == Report::Kind::kLeadsGroup;
-  const sockaddr_un address =
-      for_warden ? launch::wardens_address(launcher().address) : launcher().address;
+  if (for_warden && launcher().warden.sun_path[1] == '\0') return false;
+  const sockaddr_un address = for_warden ? launcher().warden : launcher().address;
   if (kind != Report::Kind::kReaped && kind != Report::Kind::kLoadsMpi && !for_warden)
     teller = ::getpid();
   return launch::send_report(address, {kind, value, child, launcher().position});

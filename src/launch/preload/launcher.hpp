@@ -15,6 +15,7 @@ struct Launcher {
   uint32_t position = 0;
   int world_size = 0;
   sockaddr_un address{};
+  sockaddr_un warden{};
 };
 [[nodiscard]] const Launcher& launcher();
 

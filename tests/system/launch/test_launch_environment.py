@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from by_hand import Job, host
 from harness import BIN, PATIENCE_S
 
 TWO_RANKS = '[[set]]\nname = "all"\nranks = "0-1"\n'
@@ -39,6 +40,21 @@ def test_every_managers_variables_give_the_ranks_own_place(start_world):
     for names, values in expected.items():
         for name in names.split():
             assert [one.get(name) for one in told] == list(values), name
+
+
+def test_slurms_node_lists_name_the_worlds_hosts_in_their_order(make_cluster):
+    cluster = make_cluster()
+    names = ["SLURM_STEP_NODELIST", "SLURM_NODELIST", "SLURM_JOB_NODELIST"]
+    job = Job(cluster, range(1, 6), **dict.fromkeys(names, "stale"))
+    for node in job.nodes:
+        job.start(node)
+    layout = cluster.layout('[[set]]\nname = "all"\nranks = "3,0-2"\n')
+    assert job.pset(1, "init", "--layout", layout).returncode == 0
+    script = f"echo ${' $'.join(names)} >{cluster.folder}/told$PSET_WORLD_RANK"
+    for launcher in [job.start_pset(node, "launch", "--slots=1", "--", "sh", "-c", script)
+                     for node in job.nodes[:4]]:
+        assert launcher.wait(PATIENCE_S) == 0
+    assert (cluster.folder / "told2").read_text().split() == 3 * [host("[4,1-3]")]
 
 
 def test_a_job_outside_slurm_does_not_pass_for_one_of_slurms(start_world):

@@ -5,6 +5,7 @@ import pty
 import resource
 import signal
 import socket
+import struct
 import subprocess
 import sys
 
@@ -177,6 +178,47 @@ def test_a_pipe_too_long_to_compare_fails_the_job_on_another_node(make_cluster):
     assert old.stdout.readline() == "0\n"
     old.kill()
     assert (new.communicate(timeout=PATIENCE_S)[0], new.returncode) == ("", 1)
+
+
+@pytest.mark.parametrize("size, outcome", [(0, ("A\n", 0)), (2 << 20, ("", 1))], ids=["short", "long"])
+def test_no_world_reads_an_input_file_that_was_rewritten(make_cluster, size, outcome):
+    cluster = make_cluster().up(1, ONE_RANK)
+    deck = cluster.folder / "deck"
+    deck.write_bytes(b"A\n" + bytes(size))
+    with open(deck) as given:
+        launcher, = launch_two(cluster, "head -n1", given)
+    assert launcher.stdout.readline() == "A\n"
+    deck.write_bytes(b"B\n" + bytes(size))
+    cluster.json("restart")
+    assert (launcher.communicate(timeout=PATIENCE_S)[0].lstrip(), launcher.returncode) == outcome
+
+
+@pytest.mark.parametrize("size", [100, 64 << 20, 65 << 20])
+def test_an_input_that_breaks_off_fails_the_job(make_cluster, size):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        reader = socket.create_connection(server.getsockname())
+        writer = server.accept()[0]
+    with reader, writer:
+        launcher = launch(make_cluster().up(1, ONE_RANK), f"head -c {size} | wc -c; cat",
+                          stdin=reader, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        writer.sendall(bytes(size))
+        assert launcher.stdout.readline() == f"{size}\n"
+        writer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    errors = launcher.communicate(timeout=PATIENCE_S)[1]
+    assert (launcher.returncode, "broke off" in errors) == (1, True)
+
+
+@pytest.mark.parametrize("kind, text, reader, outcome", [
+    ("null", b"", "cat", ("", 1)), ("pipe", b"", "cat", ("", 1)),
+    ("pipe", b"deck", "cat", ("deck", 0)), ("null", b"", "echo unread", ("unread", 0))])
+def test_a_spares_empty_input_does_not_stand_for_one_that_was_never_seen(make_cluster, kind, text,
+                                                                         reader, outcome):
+    cluster = make_cluster().up(2, 'startup_limit = "1s"\n[[set]]\nname = "all"\nranks = "0-1"\n')
+    spare = cluster.start(
+        [BIN / "pset", "launch", "--dir", cluster.node(1), "--slots=2", "--first-rank=1", "--",
+         "sh", "-c", f"[ $PSET_WORLD_RANK = 1 ] || {reader}"],
+        stdin=open_input(kind, text, cluster.folder / "input"), stdout=subprocess.PIPE)
+    assert (spare.communicate(timeout=PATIENCE_S)[0].strip(), spare.returncode) == outcome
 
 
 def test_a_launcher_without_rank_0_does_not_hold_up_the_writer_of_its_input(make_cluster):
