@@ -67,6 +67,7 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
   });
   if (started) {
     present_->wire_up.on_pmi_init = std::bind_front(&Ranks::note_pmi, &present_->ranks);
+    present_->wire_up.time_of_abort = std::bind_front(&Ranks::time_of_abort, &present_->ranks);
     present_->wire_up.on_gathered = std::bind_front(&Keeper::gathered, keep_.get());
     return;
   }
@@ -76,8 +77,9 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
 
 Ranks Crew::make_ranks(Kit& kit, const World& world) {
   Ranks ranks(plan_, output_, std::move(kit.warden), std::move(kit.permit), std::move(kit.reports),
-              world.local.size(),
-              [this](size_t position) { return present_->wire_up.stage(position); });
+              world.local.size(), [this](size_t position, bool afresh) {
+                return present_->wire_up.progress(position, afresh);
+              });
   for (const auto& [warning, latest] : warnings_) ranks.signal(warning);
   return ranks;
 }
@@ -187,18 +189,16 @@ void Crew::serve(Time now) {
 
 void Crew::report(const Ranks::Ended& ended, Time now) {
   const uint32_t rank = present_->world.local[ended.position].rank;
-  const std::optional<Exit>& exit = ended.death.exit;
-  const Duration ago = now - ended.death.time;
-  const Stage stage =
-      present_->wire_up.note_exit(ended.position, exit && exit->status == 0 && !ended.has_mpi);
-  if (ended.wrong_size || !exit) {
-    const auto kind = ended.wrong_size ? Ending::Kind::kSingleton : Ending::Kind::kVanished;
-    events_.emplace_back(RankFailed{kind, rank, 1, ago});
-    return;
+  using enum Ending::Kind;
+  const Verdict& verdict = ended.verdict;
+  const Duration ago = now - verdict.time;
+  present_->wire_up.note_exit(ended.position, verdict.kind == kFinished);
+  if (verdict.kind == kFinished || verdict.kind == kExited || verdict.kind == kSignalled) {
+    events_.emplace_back(RankExited{rank, verdict.status, present_->wire_up.stage(ended.position),
+                                    verdict.kind == kSignalled, ago});
+  } else {
+    events_.emplace_back(RankFailed{verdict.kind, rank, verdict.status, ago});
   }
-  events_.emplace_back(RankExited{rank, exit->status,
-                                  std::max(stage, ended.has_mpi ? Stage::kLoaded : Stage::kUnknown),
-                                  exit->killed, ago});
 }
 
 bool Crew::restore_files() {

@@ -96,7 +96,7 @@ std::string Ending::describe() const {
     case Kind::kSingleton:
       return "has an MPI library that never called the launcher, as in a world of size 1: the "
              "library must speak PMI-1 or PMIx, Open MPI needs pset-pmix beside pset, a wrapper "
-             "must pass on the environment, and MPI_Init must come within --init-limit";
+             "must pass on the environment, and a static MPI_Init must come within --init-limit";
     case Kind::kOtherMpi:
       return "has another kind of MPI library than other ranks";
     case Kind::kTooMuchData:
@@ -118,7 +118,9 @@ std::string Ending::explain(std::string_view culprit) const {
   return kind == Kind::kHung ? "the world hung" : fmt::format("{} {}", culprit, describe());
 }
 
-int Ending::exit_status() const { return std::max(status & 0xff, status != 0 ? 1 : 0); }
+int Ending::exit_status() const {
+  return std::max(status & 0xff, status != 0 || is_failure() ? 1 : 0);
+}
 
 int64_t Ending::order() const {
   const int64_t time = std::clamp<int64_t>(wall_time.count(), 0, (int64_t{1} << kTimeBits) - 1);

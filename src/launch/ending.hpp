@@ -59,7 +59,7 @@ struct Ending {
   [[nodiscard]] std::string describe() const;
   // The same with that name, if a rank is to blame.
   [[nodiscard]] std::string explain(std::string_view culprit) const;
-  // Of an abort's code mpiexec gives the low byte. But 256 is no success.
+  // Of an abort's code mpiexec gives the low byte. But neither 256 nor 0 is a success.
   [[nodiscard]] int exit_status() const;
 
   // Lower for one that explains the other, or else that came first.

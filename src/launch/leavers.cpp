@@ -40,11 +40,9 @@ bool Leavers::serve(Remnant& remnant, Time now, Duration elapsed) {
   if (asked_by_ != 0 && asked_for_ >= plan_.policy.grace) ranks.signal(SIGKILL);
   for (const Ranks::Ended& ended : ranks.collect(now)) {
     const auto name = remnant.names.find(ended.position);
-    const Exit exit =
-        ended.death.exit.value_or(Exit{.status = status_for(SIGKILL), .killed = true});
-    if (exit.status == 0 || name == remnant.names.end()) continue;
-    const auto kind = exit.killed ? Ending::Kind::kSignalled : Ending::Kind::kExited;
-    supervision_.note_loss(loss_of_rank(name->second, {kind, 0, exit.status}, true));
+    const Verdict& verdict = ended.verdict;
+    if (verdict.kind == Ending::Kind::kFinished || name == remnant.names.end()) continue;
+    supervision_.note_loss(loss_of_rank(name->second, {verdict.kind, 0, verdict.status}, true));
   }
   std::ignore = ranks.look(now, elapsed);
   if (!ranks.clear()) return false;

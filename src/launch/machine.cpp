@@ -124,15 +124,12 @@ void Machine::on(const RankExited& exited) {
   if (exited.status != 0) {
     const Kind kind = exited.killed ? Kind::kSignalled : Kind::kExited;
     fail({kind, exited.rank, exited.status, {}, never_ran(exited) && has_newcomers_}, exited.ago);
-  } else if (exited.stage == Stage::kInitialized) {
-    fail({Kind::kUnfinalized, exited.rank, 1}, exited.ago);
-  } else if (exited.stage == Stage::kLoaded && world_.size() > 1) {
-    fail({Kind::kSingleton, exited.rank, 1}, {});
   }
 }
 
 void Machine::on(const RankFailed& failed) {
-  if (finishing_) fail_after_end({failed.kind, failed.rank, failed.status});
+  if (finishing_ && failed.kind != Kind::kUnfinalized)
+    fail_after_end({failed.kind, failed.rank, failed.status});
   if (!has_ranks() || exit_status_ || doubt_) return;
   if (failed.at_start && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
   fail({failed.kind, failed.rank, failed.status}, failed.ago);

@@ -36,7 +36,7 @@ struct Met {
 };
 
 // How far a rank has come with MPI.
-enum class Stage : uint8_t { kUnknown, kLoaded, kInitialized, kFinalized };
+enum class Stage : uint8_t { kUnknown, kInitialized, kFinalized };
 
 // Not for a rank that KillRanks killed.
 struct RankExited {

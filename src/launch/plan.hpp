@@ -60,10 +60,11 @@ struct Plan {
   Policy policy;
   Watch watch;
   Duration frozen_limit = std::chrono::seconds(5);
-  // For a rank that has loaded an MPI library to call us; 0 for no limit.
+  // For a static MPI to call us; 0 for no limit.
   Duration init_limit = std::chrono::minutes(5);
   Duration linger = kDefaultLinger;
   bool warn_wrapper = false;  // and not the program
+  bool trust_wrapper = false;
   // For a daemon that has gone to come back.
   Duration patience = std::chrono::seconds(60);
   // Those of the first processes to attach to the job. It may take a while.

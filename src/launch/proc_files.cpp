@@ -145,7 +145,7 @@ bool has_mpi_linked_in(pid_t pid) {
   const auto size = static_cast<size_t>(status.st_size);
   void* bytes = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0);
   if (bytes == MAP_FAILED) return false;
-  entry->second = holds_mpi({static_cast<const char*>(bytes), size});
+  entry->second = is_static(static_mpi_in({static_cast<const char*>(bytes), size}));
   munmap(bytes, size);
   return entry->second;
 }

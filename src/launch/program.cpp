@@ -1,80 +1,155 @@
 #include "launch/program.hpp"
 
 #include "base/pidfd.hpp"
-#include "launch/proc_files.hpp"
+#include "launch/preload/static_mpi.hpp"
 
 namespace pset::launch {
-namespace {
 
-// The launcher may hear of an exit late, after another has heard of a failure that it caused. The
-// bounds are for a program whose clock is faked.
-Time time_of(const Report& report, Time now) {
-  constexpr Duration kLongestWay = std::chrono::seconds(1);
-  return std::clamp(std::chrono::time_point_cast<Duration>(report.sent), now - kLongestWay, now);
-}
-
-bool has_failed(const std::optional<RankProgram::Death>& death) {
-  return death && death->exit && death->exit->status != 0;
-}
-
-}  // namespace
-
-void RankProgram::hear(pid_t sender, const Report& report, Time now) {
-  if (report.kind == Report::Kind::kLinkedToMpi && !called_) {
-    living_[sender] = {};
-    loading_.erase(sender);
-  } else if (report.kind == Report::Kind::kLoadsMpi && !called_) {
-    loading_.insert(report.child != 0 ? report.child : sender);
-  } else if (report.kind == Report::Kind::kCallsInit) {
-    // A wrapper may run one MPI program after another, but the second hides no failure.
-    if (called_) look(now);
-    if (called_ && (runs() || has_failed(death_))) return;
-    called_ = true;
-    living_.clear();
-    living_[sender] = {};
-    loading_.clear();
-  } else if (report.kind == Report::Kind::kExits && living_.contains(sender)) {
-    living_[sender].foretold = {Exit::from_wait(sender, report.value), time_of(report, now)};
-  } else if (report.kind == Report::Kind::kExecs && !called_) {
-    living_.erase(sender);
-    loading_.erase(sender);
-  } else if (report.kind == Report::Kind::kReaped) {
-    const Exit exit = Exit::from_wait(report.child, report.value);
-    if (exit.killed) fatal_.insert(exit.status);
-    note_reaped(exit, now);
-  } else if (report.kind == Report::Kind::kReapedUnnamed) {
-    // It can be the program only if that has gone without a word.
-    for (auto& [pid, process] : living_) {
-      if (!process.foretold && state_of(pid).dead) {
-        process.foretold = {Exit::from_wait(pid, report.value), now};
-      }
-    }
-    const auto gone = std::ranges::find_if(loading_, [](pid_t pid) { return state_of(pid).dead; });
-    if (gone != loading_.end()) note_reaped(Exit::from_wait(*gone, report.value), now);
+void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
+  using enum Report::Kind;
+  const pid_t subject = report.child != 0 ? report.child : sender;
+  const Exit exit = Exit::from_wait(subject, report.value);
+  ProcessRecord* const known = find(subject);
+  const bool lives = known != nullptr && !known->end;
+  if (report.kind == kLoadsMpi) {
+    if (introduce(subject, Role::kLoading) && is_static(static_cast<Linkage>(report.value)))
+      note_static_mpi();
+  } else if (report.kind == kLinkedToMpi) {
+    introduce(sender, Role::kLinked);
+  } else if (report.kind == kCallsInit) {
+    note_caller(sender);
+  } else if (report.kind == kWrongSize && lives) {
+    known->has_wrong_size = true;
+  } else if (report.kind == kExecs && lives && known->role != Role::kCaller) {
+    drop(sender);
+  } else if (report.kind == kExits && lives) {
+    drop_helpers_of(sender);
+    watches_[sender].foretold = {exit, sent};
+  } else if (report.kind == kReaped) {
+    if (exit.killed) history_.fatal.insert(exit.status);
+    // A program's own workers and tools are its business, even if it never calls MPI_Init.
+    if (known != nullptr && known->role != Role::kCaller && find(sender) != nullptr)
+      return drop(subject);
+    if (lives && !watches_[subject].foretold) drop_helpers_of(subject);
+    note_reaped(exit, sent);
+  } else if (report.kind == kReapedUnnamed) {
+    note_unnamed(sender, report.value, sent);
+  } else if (report.kind == kSuspectEnded) {
+    note_suspect({exit, sent});
   }
 }
 
-void RankProgram::watch(pid_t pid) {
-  if (living_.contains(pid)) living_[pid].pidfd = open_pidfd(pid);
+// The latest with that id, since ids are used again.
+ProcessRecord* RankProgram::find(pid_t pid) {
+  if (!watches_.contains(pid)) return nullptr;
+  auto& all = history_.processes;
+  return &*std::ranges::find(all.rbegin(), all.rend(), pid, &ProcessRecord::pid);
+}
+
+ProcessRecord* RankProgram::introduce(pid_t pid, Role role) {
+  ProcessRecord* record = find(pid);
+  const bool is_new = record == nullptr || record->end;
+  if ((is_new || record->role < role) && has_running_caller()) {
+    if (!is_new) drop(pid);
+    return nullptr;
+  }
+  if (is_new) {
+    record = &history_.processes.emplace_back(ProcessRecord{pid});
+    watches_[pid] = {open_pidfd(pid)};
+  }
+  record->role = std::max(record->role, role);
+  return record;
+}
+
+void RankProgram::note_caller(pid_t pid) {
+  if (introduce(pid, Role::kCaller) == nullptr) return;
+  drop_helpers_of(pid);
+  for (ProcessRecord& process : history_.processes) {
+    // One that has said that it exits may have failed.
+    if (!process.end && !watches_[process.pid].foretold && !state_of(process.pid).dying)
+      process.stands_aside = true;
+    if (process.role == Role::kCaller) process.stands_aside = false;
+  }
+}
+
+void RankProgram::note_suspect(const Death& death) {
+  auto& all = history_.processes;
+  if (has_running_caller() || (!all.empty() && all.back().role == Role::kSuspect)) return;
+  all.push_back({0, Role::kSuspect, death});
+}
+
+// It can be a program only if that has gone without a word. One that has the preloaded library
+// would have told of a success.
+void RankProgram::note_unnamed(pid_t parent, int wait_status, Time now) {
+  if (find(parent) != nullptr) return;
+  const auto found = std::ranges::find_if(history_.processes, [&](const ProcessRecord& process) {
+    return !process.end && !watches_[process.pid].foretold && state_of(process.pid).dead;
+  });
+  if (found == history_.processes.end()) return;
+  const Exit exit = Exit::from_wait(found->pid, wait_status);
+  if (found->role == Role::kLoading) return note_reaped(exit, now);
+  if (wait_status != 0) watches_[exit.pid].foretold = {exit, now};
 }
 
 void RankProgram::note_reaped(const Exit& exit, Time now) {
-  if (loading_.erase(exit.pid) > 0) death_ = {exit, now};
-  if (living_.contains(exit.pid)) note_death(exit.pid, exit, now);
+  if (!watches_.contains(exit.pid)) return;
+  note_end(exit.pid, exit, now);
+  const ProcessRecord* record = find(exit.pid);
+  // It bears on no verdict, and a wrapper may run a tool each second for a month.
+  if (record != nullptr && record->role != Role::kCaller && exit.status == 0) drop(exit.pid);
+  watches_.erase(exit.pid);
 }
 
-std::map<pid_t, ProcessState> RankProgram::look(Time now) {
+// A process can still be killed after it has called exit(), so its parent's word is the last.
+void RankProgram::note_end(pid_t pid, const std::optional<Exit>& exit, Time now) {
+  ProcessRecord& record = *find(pid);
+  Watch& watch = watches_[pid];
+  watch.pidfd = {};
+  Death death = watch.foretold.value_or(Death{.time = now});
+  if (exit) death.exit = exit;
+  if (!record.is_cut_short) record.end = death;
+}
+
+void RankProgram::note_first_end(const Exit& exit, Time now) {
+  if (history_.is_cut_short || history_.first_end.value_or(Death()).has_failed()) return;
+  history_.first_end = {exit, now};
+}
+
+// Each of them began before the caller's end, however late we have heard of either.
+void RankProgram::drop_helpers_of(pid_t caller) {
+  const ProcessRecord* record = find(caller);
+  if (record->role != Role::kCaller) return;
+  for (auto& all = history_.processes; &all.back() != record; all.pop_back())
+    watches_.erase(all.back().pid);
+}
+
+void RankProgram::drop(pid_t pid) {
+  auto& all = history_.processes;
+  all.erase(all.begin() + (find(pid) - all.data()));
+  watches_.erase(pid);
+}
+
+void RankProgram::cut_short(bool lives) {
+  if (lives && !history_.first_end) history_.is_cut_short = true;
+  for (ProcessRecord& process : history_.processes) {
+    if (!process.end && !state_of(process.pid).dying) process.is_cut_short = true;
+  }
+}
+
+std::map<pid_t, ProcessState> RankProgram::look(Time now, const std::function<void()>& catch_up) {
   std::map<pid_t, ProcessState> states;
   for (const pid_t pid : processes()) {
-    Process& process = living_[pid];
     const ProcessState state = state_of(pid);
-    if (state.dying && !process.foretold) {
-      const int status = wait_status_of(process.pidfd).value_or(state.wait_status);
-      if (status != 0) process.foretold = {Exit::from_wait(pid, status), now};
-    }
+    if (state.dying) catch_up();
+    if (find(pid) == nullptr) continue;
+    Watch& watch = watches_[pid];
+    std::optional<int> status = state.dying ? wait_status_of(watch.pidfd) : std::nullopt;
+    if (!status && state.dying && state.wait_status != 0) status = state.wait_status;
+    if (status)
+      watch.foretold = {Exit::from_wait(pid, *status), watch.foretold ? watch.foretold->time : now};
     // Its parent reports only after it has reaped, so the first look may come between the two.
-    if (state.dead && (process.foretold || std::exchange(process.missed, true))) {
-      note_death(pid, std::nullopt, now);
+    if (state.dead && (watch.foretold || std::exchange(watch.missed, true))) {
+      note_end(pid, std::nullopt, now);
     } else {
       states[pid] = state;
     }
@@ -82,32 +157,27 @@ std::map<pid_t, ProcessState> RankProgram::look(Time now) {
   return states;
 }
 
-void RankProgram::note_death(pid_t pid, const std::optional<Exit>& exit, Time now) {
-  Death death = living_.extract(pid).mapped().foretold.value_or(Death{.time = now});
-  if (exit) death.exit = exit;
-  death_ = death;
+bool RankProgram::has_called_init() const {
+  return std::ranges::count(history_.processes, Role::kCaller, &ProcessRecord::role) > 0;
+}
+
+bool RankProgram::has_running_caller() const {
+  return std::ranges::any_of(history_.processes, [&](const ProcessRecord& process) {
+    return process.role == Role::kCaller && process.is_awaited() &&
+           !watches_.at(process.pid).foretold && !state_of(process.pid).dying;
+  });
+}
+
+bool RankProgram::runs() const {
+  return std::ranges::any_of(history_.processes, &ProcessRecord::is_awaited);
 }
 
 std::vector<pid_t> RankProgram::processes() const {
   std::vector<pid_t> pids;
-  pids.reserve(living_.size());
-  for (const auto& [pid, process] : living_) pids.push_back(pid);
-  return pids;
-}
-
-std::optional<RankProgram::Death> RankProgram::outcome(const std::optional<Death>& first,
-                                                       bool in_mpi) const {
-  if (called_ && !runs() && (in_mpi || has_failed(death_))) return death_;
-  if (!first || !first->exit || first->exit->killed) return first;
-  if (runs()) return has_failed(first) ? first : std::nullopt;
-  if (called_) return first;
-  if (death_ && (!death_->exit || has_failed(death_))) return death_;
-  // A shell passes on a signal as 128 + its number, and Python as its negative. Programs exit with
-  // such numbers too, so the signal must really have killed a process of this rank.
-  for (const int status : {first->exit->status, status_for(256 - first->exit->status)}) {
-    if (fatal_.contains(status)) return Death{Exit{first->exit->pid, status, true}, first->time};
+  for (const ProcessRecord& process : history_.processes) {
+    if (process.is_awaited()) pids.push_back(process.pid);
   }
-  return first;
+  return pids;
 }
 
 }  // namespace pset::launch

@@ -1,60 +1,67 @@
-// Which process of a rank is its program, and how that one died, whatever a wrapper returns.
+// Gathers a rank's history, from its processes' reports, its warden, pidfds and /proc.
 //
-// It is the process that called MPI_Init. Until one has, those whose own code has MPI calls stand
-// in for it, and the last of them to end counts. A rank with neither has only its first process.
+// What starts while a caller of MPI_Init runs is that one's helper, and has no place in it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
-#include "base/ids.hpp"
 #include "launch/proc_files.hpp"
-#include "launch/process.hpp"
+#include "launch/verdict.hpp"
 
 namespace pset::launch {
 
+// When it was sent, within those bounds.
+[[nodiscard]] inline Time time_of(const Report& report, Time earliest, Time latest) {
+  return std::clamp(std::chrono::time_point_cast<Duration>(report.sent), earliest, latest);
+}
+
 class RankProgram {
  public:
-  struct Death {
-    std::optional<Exit> exit;  // none if neither the process nor its parent told how
-    Time time;
-  };
-
-  void hear(pid_t sender, const Report& report, Time now);
-  // For a program behind a wrapper, which may not report its death. Linux does since 6.15.
-  void watch(pid_t pid);
+  // `sent` is when, by our clock.
+  void hear(pid_t sender, const Report& report, Time sent);
   // Of any process; it may be another rank's.
   void note_reaped(const Exit& exit, Time now);
-  // Finds the deaths that nobody reports. Take in all reports between two calls.
+  void note_first(pid_t pid) { history_.first = pid; }
+  void note_first_end(const Exit& exit, Time now);
+  void note_static_mpi() { history_.has_static_mpi = true; }
+  void note_progress(MpiProgress mpi) { history_.mpi = mpi; }
+  // All that is not dying already is about to be killed, and so is the first process if it `lives`.
+  void cut_short(bool lives);
+  // Finds the deaths that nobody reports. `catch_up` takes in all reports.
   // Returns the state of each of processes().
-  std::map<pid_t, ProcessState> look(Time now);
+  std::map<pid_t, ProcessState> look(Time now, const std::function<void()>& catch_up);
 
-  [[nodiscard]] bool has_called_init() const { return called_; }
-  [[nodiscard]] bool has_succeeded() const {
-    return death_ && death_->exit && death_->exit->status == 0;
-  }
-  [[nodiscard]] bool runs() const { return !living_.empty(); }
+  [[nodiscard]] const RankHistory& history() const { return history_; }
+  [[nodiscard]] bool has_called_init() const;
+  [[nodiscard]] bool runs() const;
   [[nodiscard]] std::vector<pid_t> processes() const;
-  // How the rank has ended, once that is settled. `first` is the end of its first process, and
-  // `in_mpi` is whether the rank is between MPI_Init and MPI_Finalize.
-  [[nodiscard]] std::optional<Death> outcome(const std::optional<Death>& first, bool in_mpi) const;
 
  private:
-  struct Process {
+  using Role = ProcessRecord::Role;
+
+  // On a process with a record, until its parent has told how it ended.
+  struct Watch {
+    Descriptor pidfd;  // tells the same since Linux 6.15
     std::optional<Death> foretold;
     bool missed = false;  // at the last look
-    Descriptor pidfd;
   };
 
-  void note_death(pid_t pid, const std::optional<Exit>& exit, Time now);
+  [[nodiscard]] ProcessRecord* find(pid_t pid);
+  [[nodiscard]] bool has_running_caller() const;
+  // Null for a helper.
+  ProcessRecord* introduce(pid_t pid, Role role);
+  void note_caller(pid_t pid);
+  void note_suspect(const Death& death);
+  void note_unnamed(pid_t parent, int wait_status, Time now);
+  void note_end(pid_t pid, const std::optional<Exit>& exit, Time now);
+  void drop_helpers_of(pid_t caller);
+  void drop(pid_t pid);
 
-  std::map<pid_t, Process> living_;
-  std::set<pid_t> loading_;     // an MPI executable, which may never get as far as to report
-  std::optional<Death> death_;  // the last of theirs
-  std::set<int> fatal_;         // the statuses of all the rank's processes that signals have killed
-  bool called_ = false;
+  RankHistory history_;
+  std::map<pid_t, Watch> watches_;
 };
 
 }  // namespace pset::launch

@@ -6,7 +6,6 @@
 #include <span>
 
 #include "base/overloaded.hpp"
-#include "launch/preload/executable.hpp"
 #include "launch/proc_files.hpp"
 #include "wire/stream.hpp"
 
@@ -21,6 +20,16 @@ constexpr size_t kMaxOpenOrders = 16;
 constexpr Duration kRestBetweenLooks = std::chrono::milliseconds(250);
 // For `setsid ./model &` to come as far as the program's first instruction.
 constexpr Duration kTimeToLoad = std::chrono::seconds(1);
+
+constexpr std::string_view kMayBeTolerated =
+    "a command behind a wrapper was missing, or failed before MPI_Init, and counts as its rank's "
+    "program; if the wrapper is to judge that, give --trust-wrapper";
+constexpr std::string_view kUnseenCommand =
+    "no rank called MPI_Init, and nothing shows what ran without LD_PRELOAD; if the wrapper passes "
+    "on its status, give --trust-wrapper";
+constexpr std::string_view kDetached =
+    "no rank has called MPI_Init, so what has detached may be the program; to leave it alone, give "
+    "--trust-wrapper";
 
 Duration time_while(bool holds, std::optional<Duration>& time, Duration elapsed) {
   time = holds ? std::optional(time ? *time + elapsed : Duration()) : std::nullopt;
@@ -38,10 +47,13 @@ Ranks::Ranks(const Plan& plan, Output& output, std::unique_ptr<Helper> warden,
       reports_(std::move(reports)),
       stages_(std::move(stages)),
       ranks_(count),
-      leftovers_(plan.linger) {}
+      leftovers_(plan.linger),
+      rules_{.in_place = plan.in_place, .trusts_wrapper = plan.trust_wrapper},
+      heard_(current_time()) {}
 
 Result<> Ranks::start(Command command, uint32_t world_size) {
   command.variables[kLauncherVariable] = reports_.setting(started_, world_size);
+  rules_.is_alone = world_size == 1;
   Result<> ordered = order_start(*warden_, command);
   // A warden that has been killed is noted when its socket is read.
   if (!ordered && ordered.error().status != PSET_UNREACHABLE && warden_->connection().is_open()) {
@@ -135,10 +147,7 @@ void Ranks::kill_living(Time now) {
   // What has died already may tell why the world ends. What we kill must tell nothing.
   for (Rank& rank : ranks_) {
     if (rank.is_spared) continue;
-    const bool first_lives = !rank.first_end && (rank.pid == 0 || !is_dying(rank.pid));
-    if (!std::ranges::all_of(rank.program.processes(), is_dying)) rank.program = {};
-    if (first_lives) rank.first_end = {Exit(), now};
-    if (first_lives && !rank.program.has_called_init()) rank.is_over = true;
+    rank.program.cut_short(rank.pid == 0 || !is_dying(rank.pid));
   }
   for (const pid_t pid : all_below()) {
     if (!is_dying(pid)) kill(pid, SIGKILL);
@@ -148,7 +157,7 @@ void Ranks::kill_living(Time now) {
 void Ranks::resume_spared() {
   for (Rank& rank : ranks_) rank.is_spared = false;
   killing_ = false;
-  stages_ = [](size_t /*position*/) { return Stage::kInitialized; };
+  stages_ = [](size_t /*position*/, bool /*afresh*/) { return MpiProgress{Stage::kInitialized}; };
   signal(SIGCONT);
 }
 
@@ -157,7 +166,12 @@ void Ranks::note_pmi(size_t position, pid_t sender, bool begun) {
   Rank& rank = ranks_[position];
   if (rank.in_unseen_init) rank.warnings.doubt_handlers();
   rank.in_unseen_init = begun && !rank.program.has_called_init();
-  if (begun) hear(rank, sender, {Report::Kind::kCallsInit});
+  if (begun) hear(rank, sender, {Report::Kind::kCallsInit}, current_time());
+}
+
+Time Ranks::time_of_abort(size_t position) {
+  hear_reports();
+  return ranks_[position].aborted;
 }
 
 void Ranks::watch(Poller& poller) {
@@ -184,35 +198,60 @@ std::vector<Ranks::Ended> Ranks::collect(Time now) {
   for (size_t position = 0; position < started_; ++position) {
     Rank& rank = ranks_[position];
     if (rank.is_over) continue;
-    if (killing_) rank.program.look(now);
-    // A program of the MPI library ends without MPI_Finalize.
-    const bool in_mpi = stages_(position) == Stage::kInitialized &&
-                        !(plan_.in_place && rank.program.has_succeeded());
-    const std::optional<RankProgram::Death> death = rank.program.outcome(rank.first_end, in_mpi);
-    if (!death) continue;
+    if (killing_) rank.program.look(now, [this] { hear_reports(); });
+    const std::optional<Verdict> verdict = verdict_on(position);
+    if (!verdict) continue;
+    const bool finished = verdict->kind == Ending::Kind::kFinished;
     const bool called = rank.program.has_called_init();
-    const bool crashed = !death->exit || death->exit->killed;
-    const bool failed = !crashed && (death->exit->status != 0 || (called && in_mpi));
-    if (!crashed && !failed && !called) {
-      if (!time_to_show) time_to_show = is_patient ? time_for_a_program_to_show() : Duration();
-      rank.is_over = killing_;
-      if (killing_ || now - death->time < *time_to_show) continue;
+    rank.is_over = verdict->kind == Ending::Kind::kSuperseded || (finished && killing_ && !called);
+    if (rank.is_over) continue;
+    if (finished && is_patient && !(called && plan_.in_place)) {
+      if (!time_to_show) time_to_show = time_for_a_program_to_show();
+      if (now - verdict->time < *time_to_show && *time_to_show != Duration()) continue;
     }
-    (failed && is_patient && !rank.program.runs() ? failures : ended)
-        .push_back({position, *death, called || rank.has_static_mpi, rank.wrong_size});
+    const bool may_speak = Ending{verdict->kind}.is_failure() && is_patient && !rank.program.runs();
+    (may_speak ? failures : ended).push_back({position, *verdict});
   }
   if (!awaits_last_words(failures)) ended.insert(ended.end(), failures.begin(), failures.end());
-  for (const Ended& one : ended) ranks_[one.position].is_over = true;
+  for (const Ended& one : ended) {
+    ranks_[one.position].is_over = true;
+    if (!asked_) explain(one.verdict);
+  }
   return ended;
 }
 
-// A rank that has exited without MPI may have left its program in the background.
+// A rank speaks to its MPI's server and to us on different sockets, which we read at different
+// times. So a verdict holds only if it outlasts another look at both.
+std::optional<Verdict> Ranks::verdict_on(size_t position) {
+  RankProgram& program = ranks_[position].program;
+  program.note_progress(stages_(position, false));
+  std::optional<Verdict> verdict = judge(program.history(), rules_);
+  for (std::optional<Verdict> last; verdict && verdict != last;) {
+    program.note_progress(stages_(position, true));
+    hear_reports();
+    last = std::exchange(verdict, judge(program.history(), rules_));
+  }
+  return verdict;
+}
+
+void Ranks::explain(const Verdict& verdict) {
+  if (verdict.may_be_tolerated && !std::exchange(has_advised_, true)) output_.say(kMayBeTolerated);
+  if (verdict.kind != Ending::Kind::kFinished || killing_ || !output_.loss().empty()) return;
+  if (verdict.is_blind) {
+    output_.note_loss(kUnseenExit);
+  } else if (lacks_library_ && is_without_mpi() && !plan_.trust_wrapper) {
+    output_.note_loss(kUnseenCommand);
+  }
+}
+
+// A rank that has exited may have left a program in the background.
 Duration Ranks::time_for_a_program_to_show() const {
   const std::optional<pid_t> warden = warden_pid();
   Processes orphans = warden ? children_of(*warden) : Processes{.is_whole = false};
   for (const Rank& rank : ranks_) std::erase(orphans.seen, rank.pid);
+  std::erase_if(orphans.seen, [](pid_t pid) { return state_of(pid).dead; });
   if (orphans.is_none()) return {};
-  return attached(orphans).is_none() ? kTimeToLoad : plan_.linger;
+  return awaited(orphans).is_none() ? kTimeToLoad : plan_.linger;
 }
 
 // A failure has the world killed, and its message may still be on its way through a `tee`.
@@ -231,6 +270,7 @@ void Ranks::linger(const std::vector<pid_t>& left, bool is_clean_end) {
   const Leftovers::Step step =
       leftovers_.wait_for(left, output_.is_busy() ? Duration() : std::exchange(turn_, {}));
   if (!step.notice.empty()) output_.say(step.notice);
+  if (!step.notice.empty() && attached({left}).seen.size() < left.size()) output_.say(kDetached);
   if (!step.loss.empty()) is_clean_end ? output_.note_loss(step.loss) : output_.say(step.loss);
 }
 
@@ -247,9 +287,9 @@ void Ranks::hear_warden() {
       return;
     }
     first->pid = 0;
-    if (!first->first_end) first->first_end = {exit, now};
+    first->program.note_first_end(exit, now);
     first->program.note_reaped(exit, now);
-    first->program.look(now);
+    first->program.look(now, [this] { hear_reports(); });
   };
   while (const std::optional<FromWarden> message = connection.take<FromWarden>()) {
     std::visit(Overloaded{[&](const RankStarted& started) { note_start(started); }, note_end},
@@ -260,38 +300,44 @@ void Ranks::hear_warden() {
 }
 
 void Ranks::hear_reports() {
+  // We may hear of an end late, after another launcher has heard of a failure that it caused. The
+  // bounds are for a program whose clock is faked.
+  constexpr Duration kLongestWay = std::chrono::seconds(1);
+  const Time earliest = std::exchange(heard_, current_time()) - kLongestWay;
   for (const auto& [sender, report] : reports_.take()) {
-    if (report.position < started_) hear(ranks_[report.position], sender, report);
+    if (report.position < started_)
+      hear(ranks_[report.position], sender, report, time_of(report, earliest, current_time()));
   }
 }
 
-void Ranks::hear(Rank& rank, pid_t sender, const Report& report) {
+void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent) {
   const bool introduces = report.kind <= Report::Kind::kCallsInit;
-  if (introduces && killing_) return;
+  const bool adds =
+      report.kind == Report::Kind::kLoadsMpi || report.kind == Report::Kind::kSuspectEnded;
+  if ((introduces || adds) && killing_ && !rank.is_spared) return;
   if (introduces && !plan_.warn_wrapper && !rank.program.runs() &&
       !rank.program.has_called_init()) {
     // A program that has only just started may have its wrapper's id, by exec.
     rank.warnings.owe_again(report.kind == Report::Kind::kCallsInit ? sender : 0);
   }
-  if (introduces && !rank.program.has_called_init()) rank.is_over = false;
-  if (report.kind == Report::Kind::kWrongSize) rank.wrong_size = true;
-  if (report.kind == Report::Kind::kLoadsMpi && report.value == static_cast<int>(Linkage::kStatic))
-    rank.has_static_mpi = true;
-  rank.program.hear(sender, report, current_time());
-  if (report.kind == Report::Kind::kCallsInit && sender != rank.pid) rank.program.watch(sender);
-  rank.warnings.hear(sender, report);
+  if (introduces || adds) rank.is_over = false;
+  if (report.kind == Report::Kind::kDropsLibrary) lacks_library_ = true;
+  if (report.kind == Report::Kind::kAborts) rank.aborted = sent;
+  rank.program.hear(sender, report, sent);
+  if (report.kind <= Report::Kind::kExecs) rank.warnings.hear(sender, report);
 }
 
 void Ranks::note_start(const RankStarted& started) {
   Rank& rank = ranks_[answered_++];
   rank.pid = rank.group = started.pid;
-  if (started.has_static_mpi) rank.has_static_mpi = true;
+  rank.program.note_first(started.pid);
+  if (started.has_static_mpi) rank.program.note_static_mpi();
   for (const int missed : std::exchange(rank.missed, {})) {
     if (rank.pid != 0) kill(-rank.pid, missed);
   }
-  if (rank.pid != 0 || rank.is_over) return;
+  if (rank.pid != 0 || killing_) return;
   if (std::exchange(last_error_, started.error) != started.error) output_.say(started.error);
-  rank.first_end = {Exit{.status = kNotFound}, current_time()};
+  rank.program.note_first_end({.status = kNotFound}, current_time());
 }
 
 // The kernel has killed its ranks. What they started is left if the backstop was killed too.
@@ -302,9 +348,8 @@ void Ranks::note_lost_warden() {
     rank.pid = 0;
     // That is a crash even of a rank that had exited, since what it left has not finished.
     if (!killing_) rank.is_over = false;
-    if (!killing_ || !rank.first_end) {
-      rank.first_end = {Exit{.status = status_for(SIGKILL), .killed = true}, current_time()};
-    }
+    if (!killing_ || !rank.program.history().first_end)
+      rank.program.note_first_end({.status = status_for(SIGKILL), .killed = true}, current_time());
   }
 }
 
@@ -339,6 +384,19 @@ Processes Ranks::attached(Processes processes) const {
   return living_in(std::move(processes), {warden_->pid()});
 }
 
+bool Ranks::is_without_mpi() const {
+  return std::ranges::all_of(ranks_, [](const Rank& rank) {
+    return rank.program.history().mpi.stage == Stage::kUnknown && !rank.program.has_called_init();
+  });
+}
+
+// Until an MPI program has shown itself, whatever has detached may be about to start it.
+Processes Ranks::awaited(Processes processes) const {
+  if (plan_.trust_wrapper || asked_ || !is_without_mpi()) return attached(std::move(processes));
+  std::erase_if(processes.seen, [](pid_t pid) { return state_of(pid).dead; });
+  return processes;
+}
+
 bool Ranks::clear() {
   const std::span started(ranks_.data(), started_);
   const auto runs = [&](const Rank& rank) {
@@ -346,11 +404,12 @@ bool Ranks::clear() {
   };
   if (answered_ < started_ || std::ranges::any_of(started, runs)) return false;
   if (!killing_) {
-    Processes left = attached(all_below());
+    Processes left = awaited(all_below());
     // The last one may have forked and exited between the walk and the look at it.
-    if (left.is_none()) left = attached(all_below());
+    if (left.is_none()) left = awaited(all_below());
     if (!asked_) linger(left.seen, true);
     if (!left.is_none()) return false;
+    hear_reports();  // the last of them may have been a program
   }
   const auto is_awaited = [](const Rank& rank) { return !rank.is_over && !rank.is_spared; };
   if (std::ranges::any_of(started, is_awaited)) return false;
@@ -384,7 +443,7 @@ void Ranks::spare_detached() {
 std::vector<Ranks::Look> Ranks::look(Time now, Duration elapsed) {
   std::vector<Look> looks;
   for (Rank& rank : std::span(ranks_).first(started_)) {
-    const bool is_silent = stages_(looks.size()) == Stage::kUnknown;
+    const bool is_silent = stages_(looks.size(), false).stage == Stage::kUnknown;
     looks.push_back(now < rank.look_at ? Look() : look_at(rank, is_silent, now, elapsed));
     give_warnings(rank);
   }
@@ -392,7 +451,7 @@ std::vector<Ranks::Look> Ranks::look(Time now, Duration elapsed) {
 }
 
 Ranks::Look Ranks::look_at(Rank& rank, bool is_silent, Time now, Duration elapsed) {
-  std::map<pid_t, ProcessState> states = rank.program.look(now);
+  std::map<pid_t, ProcessState> states = rank.program.look(now, [this] { hear_reports(); });
   if (rank.pid != 0 && !states.contains(rank.pid)) {
     for (const pid_t pid :
          states.empty() ? family_of(rank.pid, Threads::kFirst).seen : std::vector{rank.pid})
@@ -408,10 +467,10 @@ Ranks::Look Ranks::look_at(Rank& rank, bool is_silent, Time now, Duration elapse
     is_static = is_static || (is_silent && has_mpi_linked_in(pid));
     if (state.session > 0) rank.sessions.insert(state.session);
   }
-  rank.has_static_mpi = rank.has_static_mpi || is_static;
+  if (is_static) rank.program.note_static_mpi();
   if (!is_silent && !stopped && !dying) rank.look_at = now + kRestBetweenLooks;
   return {time_while(stopped, rank.stopped_for, elapsed),
-          time_while(is_static || (is_silent && rank.program.runs()), rank.silent_for, elapsed)};
+          time_while(is_static, rank.silent_for, elapsed)};
 }
 
 }  // namespace pset::launch

@@ -20,15 +20,14 @@ class Ranks {
  public:
   struct Ended {
     size_t position = 0;  // in the order of starting
-    RankProgram::Death death;
-    bool has_mpi = false;     // that should have called the launcher
-    bool wrong_size = false;  // of its world
+    Verdict verdict;
   };
   struct Look {
     Duration stopped_for{};  // without a break
-    Duration silent_for{};   // with MPI that has not called the launcher, without a break
+    Duration silent_for{};   // with a static MPI that has not called the launcher, without a break
   };
-  using Stages = std::function<Stage(size_t position)>;
+  // If `afresh`, it first takes in all that the rank has said.
+  using Stages = std::function<MpiProgress(size_t position, bool afresh)>;
 
   Ranks(const Plan& plan, Output& output, std::unique_ptr<Helper> warden,
         std::unique_ptr<Permit> permit, Reports reports, size_t count, Stages stages);
@@ -58,6 +57,8 @@ class Ranks {
   void resume_spared();
   // A process has begun or finished MPI_Init, as its rank's PMI socket shows.
   void note_pmi(size_t position, pid_t sender, bool begun);
+  // When it called MPI_Abort; kNever if it has not said so.
+  [[nodiscard]] Time time_of_abort(size_t position);
 
   void watch(Poller& poller);
   // Lets the warden go on if somebody has stopped it, and hears it.
@@ -77,36 +78,38 @@ class Ranks {
   struct Rank {
     pid_t group = 0;
     pid_t pid = 0;  // of its first process, while that runs
-    std::optional<RankProgram::Death> first_end;
     RankProgram program;
     Warnings warnings;
     std::vector<int> missed;   // signals that came before we knew its process
     std::set<pid_t> sessions;  // of its processes at the last look
     bool is_over = false;      // its end has been returned, or is our doing
     bool is_spared = false;
-    bool wrong_size = false;
-    bool has_static_mpi = false;
     bool in_unseen_init = false;  // the preloaded library does not know that it is in MPI_Init
     std::optional<Duration> stopped_for;
     std::optional<Duration> silent_for;
     Time look_at;
+    Time aborted = kNever;
   };
 
   void hear_warden();
   void hear_reports();
-  void hear(Rank& rank, pid_t sender, const Report& report);
+  void hear(Rank& rank, pid_t sender, const Report& report, Time sent);
+  [[nodiscard]] std::optional<Verdict> verdict_on(size_t position);
   void owe_to_starting(int signal);
   void note_start(const RankStarted& started);
   void note_lost_warden();
   void give_warnings(Rank& rank);
-  [[nodiscard]] static Look look_at(Rank& rank, bool is_silent, Time now, Duration elapsed);
+  [[nodiscard]] Look look_at(Rank& rank, bool is_silent, Time now, Duration elapsed);
   // 0 if it has died, and nothing if that is unknown. `warden_` has the backstop's.
   [[nodiscard]] std::optional<pid_t> warden_pid() const;
   // But for the spared ranks' processes.
   [[nodiscard]] Processes all_below() const;
   [[nodiscard]] Processes attached(Processes processes) const;
+  [[nodiscard]] bool is_without_mpi() const;
+  [[nodiscard]] Processes awaited(Processes processes) const;
   [[nodiscard]] Duration time_for_a_program_to_show() const;
   [[nodiscard]] bool awaits_last_words(const std::vector<Ended>& failures);
+  void explain(const Verdict& verdict);
   void linger(const std::vector<pid_t>& left, bool is_clean_end);
 
   const Plan& plan_;
@@ -117,15 +120,19 @@ class Ranks {
   Stages stages_;
   std::vector<Rank> ranks_;
   Leftovers leftovers_;
+  VerdictRules rules_;
   size_t started_ = 0;
   size_t answered_ = 0;  // of those, by the warden
   bool asked_ = false;   // to exit, so --grace is what limits them
   bool stopped_ = false;
   bool killing_ = false;
   bool dismissed_ = false;
-  std::string last_error_;  // with which a rank could not start
-  std::set<pid_t> strays_;  // the sessions in which a lost warden may have left something
+  bool has_advised_ = false;    // to give --trust-wrapper
+  bool lacks_library_ = false;  // some command has run without the preloaded one
+  std::string last_error_;      // with which a rank could not start
+  std::set<pid_t> strays_;      // the sessions in which a lost warden may have left something
   Time collected_;
+  Time heard_;       // all reports until then
   Duration turn_{};  // between the last two calls of collect()
   Time woken_;       // the warden, last
 };

@@ -172,7 +172,7 @@ class Warden {
         ties_.keep(pid, std::move(tie));
         const auto [known, is_new] = linkages_.try_emplace(order.arguments[0]);
         if (is_new) known->second = mpi_in_command(known->first.c_str());
-        return RankStarted{pid, known->second == Linkage::kStatic};
+        return RankStarted{pid, is_static(known->second)};
       });
     });
   }

@@ -23,7 +23,7 @@ WireUp::WireUp(const World& world, std::optional<fence::Client> fence,
       helper_(std::move(helper)),
       pmi_(world),
       connections_(world.local.size()),
-      stages_(world.local.size()) {
+      progress_(world.local.size()) {
   if (helper_) helper_->connection().write(Connection::frame(ToPmix(world)));
 }
 
@@ -55,22 +55,40 @@ void WireUp::watch(Poller& poller) {
   if (fence_) poller.add(fence_->descriptor(), [this] { serve_fence(); });
 }
 
-Stage WireUp::note_exit(size_t position, bool quietly) {
-  connections_[position].exchange();
-  serve_rank(position);
-  if (helper_) helper_->connection().exchange();
-  serve_helper();
+MpiProgress WireUp::progress(size_t position, bool afresh) {
+  if (afresh) {
+    connections_[position].exchange();
+    serve_rank(position);
+    if (helper_) helper_->connection().exchange();
+    serve_helper();
+  }
+  return progress_[position];
+}
+
+void WireUp::note_exit(size_t position, bool has_finished) {
   release_aborts_for(world_.local[position].rank);
   if (world_.in_place) {
     helper_->connection().write(Connection::frame(ToPmix(RankGone{world_.local[position].rank})));
   }
-  if (quietly && stages_[position] == Stage::kUnknown && !without_mpi_) {
-    // That is fine if no rank uses MPI. Those that do are told, or they would wait for ever.
-    without_mpi_ = world_.local[position].rank;
-    if (speaker_ == Speaker::kNone) enter_fence(speaker_, std::to_string(*without_mpi_));
-    if (speaker_ != Speaker::kNone) report(Kind::kNoInit, *without_mpi_);
+  const MpiProgress& own = progress_[position];
+  if (!has_finished || (world_.in_place && own.stage != Stage::kUnknown) ||
+      !finished_.insert(position).second) {
+    return;
   }
-  return stages_[position];
+  // That is fine unless another rank starts one more MPI program, which would wait for ever.
+  if (!first_out_ || own.finalizations < progress_[*first_out_].finalizations) {
+    first_out_ = position;
+    for (size_t other = 0; other < progress_.size(); ++other) check_not_alone(other);
+  }
+  if (finished_.size() == (speaker_ == Speaker::kNone ? 1 : progress_.size()))
+    enter_fence(Speaker::kNone, std::to_string(world_.local[position].rank));
+}
+
+void WireUp::check_not_alone(size_t position) {
+  const auto& [stage, finalizations] = progress_[position];
+  const uint32_t begun = finalizations + (stage == Stage::kInitialized ? 1 : 0);
+  if (first_out_ && begun > progress_[*first_out_].finalizations)
+    report(Kind::kNoInit, world_.local[*first_out_].rank);
 }
 
 void WireUp::release_aborts(Time now, bool all) {
@@ -146,26 +164,33 @@ void WireUp::serve_fence() {
 
 void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
   std::visit(
-      Overloaded{[&](RankInitialized first) {
-                   stages_[position_of(first.rank)] = Stage::kInitialized;
-                   if (speaker_ == Speaker::kNone) {
-                     speaker_ = speaker;
-                     events_.emplace_back(MpiBegan{});
-                   }
-                   if (speaker_ != speaker) report(Kind::kOtherMpi, first.rank);
-                   if (without_mpi_) report(Kind::kNoInit, *without_mpi_);
-                 },
-                 [&](RankFinalized last) { stages_[position_of(last.rank)] = Stage::kFinalized; },
-                 [&](RankAborted aborted) {
-                   if (speaker == Speaker::kPmi && !aborted.disconnected) {
-                     release_aborts_for(aborted.rank);  // a broken connection, which explains it
-                     return report(Kind::kAborted, aborted.rank, aborted.status);
-                   }
-                   const Kind kind = aborted.disconnected ? Kind::kDisconnected : Kind::kAborted;
-                   aborts_.push_back({kind, aborted.rank, aborted.status, current_time(),
-                                      aborted.by_library ? kAbortLag : Duration()});
-                 },
-                 [&](const FenceEntered& entered) { enter_fence(speaker, entered.bytes); }},
+      Overloaded{
+          [&](RankInitialized first) {
+            progress_[position_of(first.rank)].stage = Stage::kInitialized;
+            if (speaker_ == Speaker::kNone) {
+              speaker_ = speaker;
+              events_.emplace_back(MpiBegan{});
+            }
+            if (speaker_ != speaker) report(Kind::kOtherMpi, first.rank);
+            check_not_alone(position_of(first.rank));
+          },
+          [&](RankFinalized last) {
+            MpiProgress& own = progress_[position_of(last.rank)];
+            own = {Stage::kFinalized, own.finalizations + (own.stage != Stage::kFinalized ? 1 : 0)};
+          },
+          [&](RankAborted aborted) {
+            const Time called = time_of_abort(position_of(aborted.rank));
+            const Time now = current_time();
+            const Time time = std::min(called, now);
+            if (speaker == Speaker::kPmi && !aborted.disconnected) {
+              release_aborts_for(aborted.rank);  // a broken connection, which explains it
+              return report(Kind::kAborted, aborted.rank, aborted.status, now - time);
+            }
+            const Kind kind = aborted.disconnected ? Kind::kDisconnected : Kind::kAborted;
+            aborts_.push_back({kind, aborted.rank, aborted.status, time,
+                               aborted.by_library ? kAbortLag : Duration()});
+          },
+          [&](const FenceEntered& entered) { enter_fence(speaker, entered.bytes); }},
       event);
 }
 
@@ -230,8 +255,8 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
   give_next();
 }
 
-void WireUp::report(Kind kind, uint32_t rank, int status) {
-  events_.emplace_back(RankFailed{kind, rank, status});
+void WireUp::report(Kind kind, uint32_t rank, int status, Duration ago) {
+  events_.emplace_back(RankFailed{kind, rank, status, ago});
 }
 
 size_t WireUp::position_of(uint32_t rank) const {

@@ -13,6 +13,7 @@
 #include "launch/pmix_helper.hpp"
 #include "launch/process.hpp"
 #include "launch/ready_set.hpp"
+#include "launch/verdict.hpp"
 
 namespace pset::launch {
 
@@ -30,6 +31,8 @@ class WireUp {
 
   // Is told which process begins MPI_Init over PMI-1, and when that has come to a barrier.
   std::function<void(size_t position, pid_t sender, bool begun)> on_pmi_init;
+  // Tells when a rank called MPI_Abort, or else kNever.
+  std::function<Time(size_t position)> time_of_abort;
 
   // Enters a fence of the launcher's own, before any rank has started.
   void gather(std::string_view bytes) { enter_fence(Speaker::kKeep, bytes); }
@@ -39,15 +42,16 @@ class WireUp {
   void hold_fences(bool held);
 
   void watch(Poller& poller);
-  // Takes in what the rank said last, and returns how far it came.
-  [[nodiscard]] Stage note_exit(size_t position, bool quietly);
+  // If `afresh`, it first takes in what the rank has said.
+  [[nodiscard]] MpiProgress progress(size_t position, bool afresh);
+  void note_exit(size_t position, bool has_finished);
   // Reports the aborts that it has held back for long enough, or `all` of them.
   void release_aborts(Time now, bool all);
   [[nodiscard]] Time next_release() const;
   // Once the ranks are gone.
   [[nodiscard]] std::optional<fence::Client> take_fence() { return std::move(fence_); }
   [[nodiscard]] std::unique_ptr<Helper> take_helper() { return std::move(helper_); }
-  [[nodiscard]] Stage stage(size_t position) const { return stages_[position]; }
+  [[nodiscard]] Stage stage(size_t position) const { return progress_[position].stage; }
   [[nodiscard]] bool speaks_pmi() const { return speaker_ == Speaker::kPmi; }
   // Null if there is none.
   [[nodiscard]] const Helper* helper() const { return helper_.get(); }
@@ -65,6 +69,7 @@ class WireUp {
 
   // All, if one is that rank's.
   void release_aborts_for(uint32_t rank);
+  void check_not_alone(size_t position);
   void serve_ranks();
   void serve_rank(size_t position);
   void serve_helper();
@@ -74,7 +79,7 @@ class WireUp {
   [[nodiscard]] bool is_next_held() const;
   void give_next();
   void finish_fence(const fence::Gathered& gathered);
-  void report(Ending::Kind kind, uint32_t rank, int status = 1);
+  void report(Ending::Kind kind, uint32_t rank, int status = 1, Duration ago = {});
   [[nodiscard]] size_t position_of(uint32_t rank) const;
 
   const World& world_;
@@ -85,11 +90,12 @@ class WireUp {
   PmiServer pmi_;
   std::vector<Connection> connections_;
   ReadySet requests_;  // on those, by position
-  std::vector<Stage> stages_;
+  std::vector<MpiProgress> progress_;
+  std::set<size_t> finished_;
   std::deque<Abort> aborts_;
   Speaker speaker_ = Speaker::kNone;
   bool held_ = false;
-  std::optional<uint32_t> without_mpi_;    // a rank that has exited before MPI_Init
+  std::optional<size_t> first_out_;        // of those, the one that ran the fewest MPI programs
   std::deque<std::string> parts_;          // for our open fences; the first is given, or held
   std::vector<fence::Gathered> gathered_;  // which pmi_ points into
 };

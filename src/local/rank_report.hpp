@@ -33,7 +33,7 @@ struct Report {
     kCallsInit,       // it is entering MPI_Init
     kWrongSize,       // MPI_Init gave it another world than ours, so it exits
     kExits,           // `value` is a status as wait() gives it
-    kReaped,          // likewise, of `child`; not sent for 0
+    kReaped,          // likewise, of `child`
     kLoadsMpi,        // `child`, or else the sender, runs a file with MPI; `value` is a Linkage
     kLeadsGroup,      // it has made a process group; this one goes to the warden
     kOwnHandler,      // `value` is a warning
@@ -42,7 +42,10 @@ struct Report {
     kExecs,           // so what it has said of itself no longer holds
     kReapedUnnamed,   // `value` is the status of a child whose id it does not know
     kStarted,         // only to a task's supervisor; `value` is the sender's parent
-    kCallsExit        // as kExits, but from libpset, and before other exit handlers have run
+    kCallsExit,       // as kExits, but from libpset, and before other exit handlers have run
+    kSuspectEnded,    // as kExits, of something that may have been the program
+    kDropsLibrary,    // it starts a command without the preloaded library
+    kAborts           // the sender is entering MPI_Abort
   };
 
   Kind kind = Kind::kLinkedToMpi;

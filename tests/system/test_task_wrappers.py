@@ -19,9 +19,6 @@ KILL = "os.kill(os.getpid(), signal.SIGKILL)"
 # It exits as Go's programs do, by an instruction of its own.
 BARE_EXIT = """
 #include <pset.h>
-#ifdef GO
-void crosscall2(void) {}
-#endif
 int main(void) {
   pset_process* me;
   if (pset_attach(0, PSET_FOREVER, &me) != PSET_OK || pset_leave(me, PSET_FOREVER) != PSET_OK)
@@ -86,11 +83,10 @@ def test_a_static_wrapper_hides_no_failure_on_a_kernel_without_pidfds(start, las
     assert job.status() == status
 
 
-@pytest.mark.xfail(os.uname().machine != "x86_64", reason="only there is syscall() preloaded")
+@only_x86
 @only_tasks
 def test_a_raw_exit_with_0_is_a_success_behind_a_static_wrapper_without_pidfds(start):
-    exit_group = 231 if os.uname().machine == "x86_64" else 94
-    job = without_pidfds(start, last=f"import ctypes; ctypes.CDLL(None).syscall({exit_group}, 0)",
+    job = without_pidfds(start, last="import ctypes; ctypes.CDLL(None).syscall(231, 0)",
                          wrapper=STATIC)
     job.go()
     assert job.status() == 0
@@ -119,17 +115,18 @@ assert ctypes.get_errno() == errno.EBADF"""], env={"LD_PRELOAD": BIN / "pset-exi
 
 
 @only_x86
-@pytest.mark.parametrize("language", ["GO", pytest.param("OTHER", marks=pytest.mark.xfail(
-    reason="nothing tells that instruction from a kill"))])
-def test_an_exit_without_the_c_library_is_no_kill_behind_a_static_wrapper(make_cluster, language):
+@pytest.mark.parametrize("flags, status", [([], 74), (["--trust-wrapper"], 0)])
+def test_an_exit_that_looks_like_a_kill_gives_0_only_if_the_wrapper_is_trusted(make_cluster, flags,
+                                                                               status):
     cluster = make_cluster()
     model, libraries = cluster.folder / "model", BIN.parent / "lib"
-    subprocess.run(["cc", f"-D{language}", "-rdynamic", "-xc", "-", "-o", model, "-lpset",
+    subprocess.run(["cc", "-xc", "-", "-o", model, "-lpset",
                     f"-I{ROOT}/include", f"-L{libraries}", f"-Wl,-rpath,{libraries}"],
                    input=BARE_EXIT, text=True, check=True)
-    done = without_pidfds(lambda: cluster.pset("run", "--layout", cluster.layout(LAYOUT), "--",
-                                               *STATIC, model))
-    assert done.returncode == 0, done.stderr
+    done = without_pidfds(lambda: cluster.pset("run", "--layout", cluster.layout(LAYOUT), *flags,
+                                               "--", *STATIC, model))
+    assert done.returncode == status, done.stderr
+    assert ("--trust-wrapper" in done.stderr) == (status != 0)
 
 
 @pytest.mark.parametrize("last, status", [
@@ -141,12 +138,11 @@ def test_a_failure_is_seen_without_pidfds_and_without_the_preloaded_library(star
     assert job.status() == status
 
 
-@pytest.mark.xfail(strict=True, reason="only the wrapper learns the status")
 @only_tasks
 def test_a_kill_is_seen_without_pidfds_and_without_the_preloaded_library(start):
     job = without_pidfds(start, last=KILL, wrapper=WITHOUT_LIBRARY)
     job.go()
-    assert job.status() != 0
+    assert job.status() == 74
 
 
 @pytest.mark.parametrize("wrapper", [

@@ -77,7 +77,9 @@ class Supervisor {
         init_(options.cluster.job.request()),
         workload_(workload_for(context, options, init_.layout)),
         cluster_(state_),
-        tasks_(children_, {options.launch.linger, options.launch.warn_wrapper}) {}
+        tasks_(children_,
+               {options.launch.linger, options.launch.warn_wrapper, options.launch.trust_wrapper}) {
+  }
 
   End run() {
     End end;

@@ -105,6 +105,8 @@ void LaunchFlags::add_wrapper_flags(CLI::App& app) {
   add_duration(app, "--linger", linger, "How long what a rank leaves running may go on");
   app.add_flag("--warn-wrapper", warn_wrapper,
                "Pass SIGUSR1 and its like to a rank's wrapper, not to its program");
+  app.add_flag("--trust-wrapper", trust_wrapper,
+               "Take a wrapper's status where pset can't see how its program ended");
 }
 
 std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::string& default_slots) {
@@ -131,7 +133,7 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
           ->check(CLI::Range(1U, 1'000'000U))
           ->capture_default_str(),
       add_duration(app, "--init-limit", init_limit,
-                   "How long an MPI program may take to reach MPI_Init; 0 for ever")};
+                   "How long a static MPI program may take to reach MPI_Init; 0 for ever")};
   std::ranges::copy(unattended.add_to(app), std::back_inserter(options));
   std::ranges::copy(binding.add_to(app), std::back_inserter(options));
   return options;
@@ -149,6 +151,7 @@ std::vector<std::string> LaunchFlags::words() const {
   for (const std::string& program : programs) words.push_back("--program=" + program);
   words.push_back("--linger=" + format_duration(linger));
   if (warn_wrapper) words.emplace_back("--warn-wrapper");
+  if (trust_wrapper) words.emplace_back("--trust-wrapper");
   if (!wrapped.empty()) words.push_back("--wrapped=" + wrapped);
   if (label) words.emplace_back("--label");
   if (start_early) words.emplace_back("--start-early");
@@ -196,7 +199,8 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                     .policy = {.max_crashes = max_crashes, .starts_early = start_early},
                     .init_limit = init_limit,
                     .linger = linger,
-                    .warn_wrapper = warn_wrapper};
+                    .warn_wrapper = warn_wrapper,
+                    .trust_wrapper = trust_wrapper};
   plan.in_place = is_linked_to_library(plan.programs[0]);
   unattended.fill(plan);
   must(check_name(plan.set));

@@ -24,6 +24,7 @@ struct LaunchFlags {
   Duration init_limit = launch::Plan().init_limit;
   Duration linger = launch::kDefaultLinger;
   bool warn_wrapper = false;
+  bool trust_wrapper = false;
   UnattendedFlags unattended;
   BindFlags binding;
 

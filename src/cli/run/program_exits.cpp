@@ -59,6 +59,7 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
   } else if (report.kind == kExecs) {
     processes_[sender].tells_exit = false;
   } else if (report.kind == kCallsExit && report.value == 0) {
+    processes_[sender].has_called_exit = true;
     processes_[sender].foretold.reset();  // it can still die in a handler that writes its results
   } else if (report.kind == kExits || report.kind == kCallsExit) {
     processes_[sender].foretold = launch::Exit::from_wait(sender, report.value);
@@ -112,8 +113,9 @@ std::optional<launch::Exit> ProgramExits::of(const supervision::Program& program
 
 bool ProgramExits::has_vanished(const supervision::Program& program) const {
   const auto found = matches_.find(program.process);
-  return found != matches_.end() && found->second.gone.tells_exit && !of(program) &&
-         is_gone(program.pid);
+  if (found == matches_.end() || of(program) || !is_gone(program.pid)) return false;
+  const Process& gone = found->second.gone;
+  return gone.tells_exit || !gone.has_called_exit;
 }
 
 void ProgramExits::drop_unmatched() {

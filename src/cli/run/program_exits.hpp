@@ -28,7 +28,7 @@ class ProgramExits {
   // Finds the rank's programs among them.
   void match(const supervision::Rank& rank);
   [[nodiscard]] std::optional<launch::Exit> of(const supervision::Program& program) const;
-  // It would have told of its exit, and has gone without anybody's word. Ask only once its parent
+  // It has gone, and nothing shows how. Ask only once its parent
   // has gone too, since that may yet tell.
   [[nodiscard]] bool has_vanished(const supervision::Program& program) const;
 
@@ -45,6 +45,7 @@ class ProgramExits {
     pid_t parent = 0;                      // 0 unless it has told of its start
     uint64_t order = 0;                    // of that start
     bool tells_exit = false;               // it has our library, which an exec may take away
+    bool has_called_exit = false;          // with 0, as libpset says
     std::optional<launch::Exit> foretold;  // by itself
     std::optional<launch::Exit> reaped;
   };

@@ -9,6 +9,7 @@
 #include "cli/words.hpp"
 #include "directory/job_status.hpp"
 #include "launch/proc_files.hpp"
+#include "launch/verdict.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::cli {
@@ -87,7 +88,8 @@ std::vector<RankExit> Tasks::serve() {
     await_programs(task, left);
     // The program's parent may be among the leftovers, and reap it late.
     if (task.phase == Phase::kLingering && task.exit.status == 0) adopt_failure(task);
-    if (task.phase == Phase::kLingering && left.empty()) adopt_vanishing(task);
+    if (task.phase == Phase::kLingering && left.empty() && !options_.trust_wrapper)
+      adopt_vanishing(task);
     if (task.phase >= Phase::kLingering && !task.is_judged) judge(task);
     if (task.phase == Phase::kLingering) linger(task, left, elapsed);
     if (task.phase == Phase::kLingering && left.empty()) {
@@ -162,6 +164,7 @@ void Tasks::adopt_vanishing(Task& task) const {
   for (const Program& program : task.rank().programs) {
     if (task.exit.status != 0 || !speaks_for(task.rank(), program) || !exits_.has_vanished(program))
       continue;
+    progress(fmt::format("{}: {}", name_of(task.rank()), launch::kUnseenExit));
     task.exit.status = kResultsLost;
     task.has_vanished = true;
     task.is_judged = false;

@@ -20,6 +20,7 @@ class Tasks {
   struct Options {
     Duration linger = launch::kDefaultLinger;
     bool warn_wrapper = false;
+    bool trust_wrapper = false;
     // It then logs its exits for `pset end --by-exits`, and does not say that the end waits for it.
     bool is_one_of_many = false;
   };

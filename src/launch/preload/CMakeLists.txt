@@ -1,9 +1,7 @@
 add_library(pset-preload MODULE children.cpp connections.cpp finalize.cpp groups.cpp launcher.cpp
-            program.cpp signals.cpp)
+            program.cpp signals.cpp suspects.cpp)
 # For tasks, whose MPI may belong to another process manager, and so must be left alone.
-add_library(pset-exits MODULE children.cpp launcher.cpp own_exit.cpp)
-target_compile_definitions(pset-preload PRIVATE PSET_TELLS_SUCCESS=false)
-target_compile_definitions(pset-exits PRIVATE PSET_TELLS_SUCCESS=true)
+add_library(pset-exits MODULE children.cpp launcher.cpp own_exit.cpp suspects.cpp)
 foreach(library pset-preload pset-exits)
   set_target_properties(${library} PROPERTIES PREFIX ""
                         LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

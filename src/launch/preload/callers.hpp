@@ -18,9 +18,9 @@ inline bool is_old_mpich(const void* caller) {
   return std::strstr(library_of(caller), "/libmpich.so.12") != nullptr;
 }
 
-// A caller that was loaded by dlopen, as in Python, may have a UCX that only it can see.
+// A caller that was loaded by dlopen, as in Python, may have a UCX or an MPI that only it can see.
 template <typename Function>
-Function* from_ucx(const void* caller, const char* name) {
+Function* next_for(const void* caller, const char* name) {
   void* found = ::dlsym(RTLD_NEXT, name);
   if (found == nullptr)
     found = ::dlsym(::dlopen(library_of(caller), RTLD_LAZY | RTLD_NOLOAD), name);

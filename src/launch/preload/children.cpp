@@ -12,6 +12,7 @@
 #include "callers.hpp"
 #include "executable.hpp"
 #include "launcher.hpp"
+#include "suspects.hpp"
 
 namespace pset::mend {
 namespace {
@@ -27,12 +28,9 @@ PSET_NEXT(posix_spawnp);
 
 const char* const kOurFile = library_of(reinterpret_cast<const void*>(&next_wait4));
 
-// A task's supervisor has no other way to tell a success from an exit that it has missed.
-bool is_told(int status) { return PSET_TELLS_SUCCESS || status != 0; }
-
 // The C library reaps these children itself, and does not give their ids.
 int tell_of_unnamed(int status) {
-  if (status != -1 && is_told(status)) tell(Report::Kind::kReapedUnnamed, status);
+  if (status != -1) tell(Report::Kind::kReapedUnnamed, status);
   return status;
 }
 
@@ -52,9 +50,11 @@ int with_this_library(char* const* settings, Start start) {
     has_launcher = has_launcher || sets(settings[count], launch::kLauncherVariable);
   }
   // To unset LD_PRELOAD alone is how a user does without us.
-  if (kOurFile == nullptr || launcher().setting[0] == '\0' || (has_launcher && *others == '\0'))
-    return start(settings, false);
+  const bool does_without = has_launcher && *others == '\0';
   const bool in_world = launcher().world_size != 0;
+  if (does_without && in_world) tell(Report::Kind::kDropsLibrary);
+  if (kOurFile == nullptr || launcher().setting[0] == '\0' || does_without)
+    return start(settings, false);
   if (has_launcher && std::strstr(others, kOurFile) != nullptr) return start(settings, in_world);
   auto* preload = static_cast<char*>(
       alloca(kPreload.size() + std::strlen(others) + std::strlen(kOurFile) + sizeof "=:"));
@@ -80,8 +80,12 @@ int exec(decltype(&::execve) next, Examine examine, const char* file, char* cons
          char* const* settings) {
   retract_reports();
   return with_this_library(settings, [&](auto* all, bool in_world) {
-    if (in_world) tell_of_load(examine(file));
-    return next(file, words, all);
+    const launch::Linkage linkage = in_world ? examine(file) : launch::Linkage::kNone;
+    if (launch::lacks_manager(linkage, all)) refuse_wrong_world(1);
+    tell_of_load(linkage);
+    const int result = next(file, words, all);
+    note_failed_exec();
+    return result;
   });
 }
 
@@ -101,8 +105,9 @@ PSET_EXPORTED pid_t wait4(pid_t which, int* status, int options, rusage* usage) 
   int found = 0;
   const pid_t child = next_wait4()(which, &found, options, usage);
   if (child <= 0) return child;
-  if (is_told(found) && (WIFEXITED(found) || WIFSIGNALED(found))) {
+  if (WIFEXITED(found) || WIFSIGNALED(found)) {
     tell(Report::Kind::kReaped, found, child);
+    tell_if_missing(found);
   }
   if (status != nullptr) *status = found;
   return child;
@@ -120,8 +125,7 @@ PSET_EXPORTED pid_t wait(int* status) { return wait4(-1, status, 0, nullptr); }
 
 PSET_EXPORTED int waitid(idtype_t type, id_t which, siginfo_t* info, int options) {
   const int result = next_waitid()(type, which, info, options);
-  if (result == 0 && info != nullptr && info->si_pid != 0 && is_told(info->si_status) &&
-      info->si_code <= CLD_DUMPED) {
+  if (result == 0 && info != nullptr && info->si_pid != 0 && info->si_code <= CLD_DUMPED) {
     const bool exited = info->si_code == CLD_EXITED;
     tell(Report::Kind::kReaped, exited ? W_EXITCODE(info->si_status, 0) : info->si_status,
          info->si_pid);

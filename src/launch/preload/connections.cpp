@@ -98,7 +98,7 @@ void check_handshake(const void* caller, int socket) {
 extern "C" [[gnu::visibility("default")]] signed char ucp_ep_create(
     void* worker, const EndpointParameters* parameters, void** endpoint) {
   const void* caller = __builtin_return_address(0);
-  auto* const create = from_ucx<decltype(ucp_ep_create)>(caller, __func__);
+  auto* const create = next_for<decltype(ucp_ep_create)>(caller, __func__);
   if (!is_old_mpich(caller) || parameters->fields != EndpointParameters::kHasAddress) {
     return create(worker, parameters, endpoint);
   }

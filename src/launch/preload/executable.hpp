@@ -19,8 +19,6 @@
 
 namespace pset::launch {
 
-enum class Linkage : uint8_t { kNone, kDynamic, kStatic };
-
 // `names` is a table of dynamic symbols' names, each after a null.
 [[nodiscard]] inline bool names_mpi_call(std::string_view names) {
   constexpr size_t kLength = sizeof "mpi_" - 1;
@@ -52,9 +50,9 @@ enum class Linkage : uint8_t { kNone, kDynamic, kStatic };
       const auto names = section(one.sh_link);
       if (names_mpi_call(part(names.sh_offset, names.sh_size))) return Linkage::kDynamic;
     } else if (one.sh_type == SHT_PROGBITS &&
-               (one.sh_flags & (SHF_ALLOC | SHF_WRITE | SHF_EXECINSTR)) == SHF_ALLOC &&
-               holds_mpi(part(one.sh_offset, one.sh_size))) {
-      return Linkage::kStatic;
+               (one.sh_flags & (SHF_ALLOC | SHF_WRITE | SHF_EXECINSTR)) == SHF_ALLOC) {
+      const Linkage found = static_mpi_in(part(one.sh_offset, one.sh_size));
+      if (is_static(found)) return found;
     }
   }
   return Linkage::kNone;

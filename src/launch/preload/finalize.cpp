@@ -26,7 +26,7 @@ bool await_all_ranks(const void* caller) {
   pollfd manager{.fd = manager_socket(), .events = POLLIN};
   constexpr std::string_view kRequest = "cmd=barrier_in\n";
   if (::write(manager.fd, kRequest.data(), kRequest.size()) < 0) return false;
-  auto* const progress = from_ucx<unsigned(Worker)>(caller, "ucp_worker_progress");
+  auto* const progress = next_for<unsigned(Worker)>(caller, "ucp_worker_progress");
   for (char last = 0; last != '\n';) {
     unsigned events = 0;
     for (size_t index = 0; index < worker_count; ++index) events += progress(workers[index]);
@@ -43,7 +43,7 @@ extern "C" [[gnu::visibility("default")]] signed char ucp_worker_create(void* co
                                                                         Worker* worker) {
   const void* caller = __builtin_return_address(0);
   const signed char status =
-      from_ucx<decltype(ucp_worker_create)>(caller, __func__)(context, parameters, worker);
+      next_for<decltype(ucp_worker_create)>(caller, __func__)(context, parameters, worker);
   if (status == 0 && is_old_mpich(caller) && worker_count < workers.size())
     workers[worker_count++] = *worker;
   return status;
@@ -56,7 +56,7 @@ extern "C" [[gnu::visibility("default")]] void* ucp_disconnect_nb(void* endpoint
     static const bool all_are_done = await_all_ranks(caller);
     if (all_are_done) return nullptr;
   }
-  return from_ucx<decltype(ucp_disconnect_nb)>(caller, __func__)(endpoint);
+  return next_for<decltype(ucp_disconnect_nb)>(caller, __func__)(endpoint);
 }
 
 }  // namespace pset::mend

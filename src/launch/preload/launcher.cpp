@@ -4,6 +4,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <string_view>
 
 namespace pset::mend {
 namespace {
@@ -41,6 +42,17 @@ bool tell(Report::Kind kind, int value, int child) {
   if (kind != Report::Kind::kReaped && kind != Report::Kind::kLoadsMpi && !for_warden)
     teller = ::getpid();
   return launch::send_report(address, {kind, value, child, launcher().position});
+}
+
+void refuse_wrong_world(int size) {
+  constexpr std::string_view kWhy =
+      "pset: a process exits, since its MPI would not join this job's world; to give a tool a "
+      "world of its own, put `env -u LD_PRELOAD` in front\n";
+  if (launcher().world_size == 0 || launcher().world_size == size) return;
+  // Nobody listens if this is a later job that has only inherited a rank's environment.
+  if (!tell(Report::Kind::kCallsInit) || !tell(Report::Kind::kWrongSize)) return;
+  [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, kWhy.data(), kWhy.size());
+  ::_exit(1);
 }
 
 void retract_reports() {

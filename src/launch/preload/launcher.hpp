@@ -25,6 +25,9 @@ bool tell(Report::Kind kind, int value = 0, int child = 0);
 // Says that this process is its rank's program. Call it before MPI starts.
 void greet();
 
+// Exits, and says why, unless a world of that size is the launcher's. It is safe after vfork.
+void refuse_wrong_world(int size);
+
 // Call it before an exec, since the next program may report nothing.
 void retract_reports();
 

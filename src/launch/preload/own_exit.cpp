@@ -9,9 +9,6 @@
 
 #include "launcher.hpp"
 
-// Every dynamically linked Go program exports it.
-extern "C" [[gnu::weak, gnu::visibility("default")]] void crosscall2();
-
 namespace pset::mend {
 namespace {
 
@@ -29,8 +26,6 @@ void tell_exit(int status, void* /*argument*/) {
   announced = ::getpid();
   ::on_exit(tell_exit, nullptr);
   tell(Report::Kind::kStarted, ::getppid());
-  // Go exits without the C library, so its silence must not pass for a kill.
-  if (&crosscall2 != nullptr) retract_reports();
 }
 
 }  // namespace

@@ -9,10 +9,12 @@
 #include <span>
 #include <utility>
 
+#include "callers.hpp"
 #include "executable.hpp"
 #include "launcher.hpp"
 #include "mpi_symbols.hpp"
 #include "static_mpi.hpp"
+#include "suspects.hpp"
 
 namespace pset::mend {
 namespace {
@@ -21,6 +23,7 @@ PSET_NEXT(_exit);
 
 pid_t known_as = 0;  // to the launcher, as the program or as one that may become it
 bool has_greeted = false;
+bool began_with_mpi = false;
 
 // The executable's own symbols count. A tool such as ncdump only has a library that needs MPI.
 bool has_mpi_calls() {
@@ -36,19 +39,30 @@ bool has_mpi_calls() {
   return launch::names_mpi_call({names, size});
 }
 
-// We never see a static MPI's MPI_Init, but without a manager's variables it can only run alone.
-bool is_static_mpi_without_manager() {
-  if (launcher().world_size < 2 || std::getenv("PMI_FD") || std::getenv("PMIX_RANK")) return false;
+launch::Linkage own_static_mpi() {
   const auto search = [](dl_phdr_info* program, size_t /*size*/, void* /*argument*/) {
     for (const auto& segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R) continue;
       // NOLINTNEXTLINE(performance-no-int-to-ptr)
       const auto* bytes = reinterpret_cast<const char*>(program->dlpi_addr + segment.p_vaddr);
-      if (launch::holds_mpi({bytes, segment.p_filesz})) return 1;
+      const launch::Linkage found = launch::static_mpi_in({bytes, segment.p_filesz});
+      if (is_static(found)) return static_cast<int>(found);
     }
     return -1;  // the executable comes first, and anything but 0 ends the walk
   };
-  return ::dl_iterate_phdr(search, nullptr) > 0;
+  return static_cast<launch::Linkage>(std::max(::dl_iterate_phdr(search, nullptr), 0));
+}
+
+bool is_static_mpi_without_manager() {
+  return launcher().world_size > 1 && !(std::getenv("PMI_FD") && std::getenv("PMIX_RANK")) &&
+         lacks_manager(own_static_mpi(), environ);
+}
+
+bool has_loaded_mpi() {
+  for (const link_map* one = _r_debug.r_map; one != nullptr; one = one->l_next) {
+    if (std::strstr(one->l_name, "/libmpi") != nullptr) return true;
+  }
+  return false;
 }
 
 void announce() {
@@ -59,28 +73,28 @@ void announce() {
 
 // Julia and ctypes take MPI_Init from the library's handle, and so pass ours by.
 bool has_started_mpi_unseen() {
-  bool loaded = false;
-  for (const link_map* one = _r_debug.r_map; one != nullptr; one = one->l_next) {
-    loaded = loaded || std::strstr(one->l_name, "/libmpi") != nullptr;
-  }
-  auto* const ask = loaded ? from_mpi<int(int*)>("PMPI_Initialized") : nullptr;
+  auto* const ask = has_loaded_mpi() ? from_mpi<int(int*)>("PMPI_Initialized") : nullptr;
   int started = 0;
   return ask != nullptr && ask(&started) == 0 && started != 0;
 }
 
 void note_exit(int status) {
   if (known_as == ::getpid()) tell(Report::Kind::kExits, W_EXITCODE(status & 0xff, 0));
+  tell_if_exec_failed(status);
 }
 
 [[gnu::constructor]] void begin() {
   const auto at_exit = [](int status, void* /*argument*/) {
     if (!has_greeted && has_started_mpi_unseen()) greet();
+    if (known_as == 0 && (status & 0xff) != 0 && !began_with_mpi && has_loaded_mpi())
+      tell(Report::Kind::kSuspectEnded, W_EXITCODE(status & 0xff, 0));
     note_exit(status);
   };
   ::on_exit(at_exit, nullptr);
+  began_with_mpi = has_loaded_mpi();
   if (is_static_mpi_without_manager()) {
     greet();
-    if (tell(Report::Kind::kWrongSize)) ::_exit(1);
+    refuse_wrong_world(1);
   }
   if (!has_mpi_calls()) return;
   if (::dlsym(RTLD_DEFAULT, "PMPI_Comm_size") == nullptr) {
@@ -113,11 +127,33 @@ int init(const char* name, Arguments... arguments) {
   if (from_mpi<void>("PMPI_Comm_size") == nullptr) return real ? real(arguments...) : 1;
   greet();
   const int error = real(arguments...);
-  const int wanted = launcher().world_size;
-  const int size = error == 0 && wanted != 0 ? world_size() : 0;
-  // Nobody listens if this is a later job that has only inherited a rank's environment.
-  if (size != 0 && size != wanted && tell(Report::Kind::kWrongSize)) ::_exit(1);
+  if (const int size = error == 0 && launcher().world_size != 0 ? world_size() : 0)
+    refuse_wrong_world(size);
   return error;
+}
+
+// The function that `caller` would have had without us. It may be a serial stand-in's.
+template <typename Function>
+Function* meant_by(const void* caller, const char* name) {
+  thread_local struct {
+    const void* caller;
+    const char* name;
+    Function* found;
+  } last{};
+  if (last.caller != caller || last.name != name) {
+    auto* const found = next_for<Function>(caller, name);
+    // After a tail call, `caller` may be in the executable, for which we come first.
+    const bool is_ours = library_of(reinterpret_cast<void*>(found)) == library_of(&known_as);
+    last = {caller, name, found != nullptr && !is_ours ? found : from_mpi<Function>(name)};
+  }
+  return last.found;
+}
+
+// The launcher may hear of the abort itself only after a failure that it has caused.
+int abort_world(const void* caller, const char* name, uintptr_t group, int code) {
+  tell(Report::Kind::kAborts);
+  auto* const real = meant_by<int(uintptr_t, int)>(caller, name);
+  return real != nullptr ? real(group, code) : 1;
 }
 
 }  // namespace
@@ -138,6 +174,25 @@ PSET_EXPORTED int MPI_Init_thread(int* count, char*** words, int wanted, int* gi
 
 PSET_EXPORTED int PMPI_Init_thread(int* count, char*** words, int wanted, int* given) {
   return init(__func__, count, words, wanted, given);
+}
+
+PSET_EXPORTED int MPI_Abort(uintptr_t group, int code) {
+  return abort_world(__builtin_return_address(0), __func__, group, code);
+}
+
+PSET_EXPORTED int PMPI_Abort(uintptr_t group, int code) {
+  return abort_world(__builtin_return_address(0), __func__, group, code);
+}
+
+// mpi4py calls it as it is imported. From then on a script is like an executable with MPI calls.
+PSET_EXPORTED int MPI_Initialized(int* started) {
+  static auto* const linked = reinterpret_cast<int (*)(int*)>(::dlsym(RTLD_NEXT, __func__));
+  const void* caller = __builtin_return_address(0);
+  if (known_as == 0 && std::strstr(library_of(caller), "/mpi4py/") != nullptr) announce();
+  auto* const real = linked != nullptr ? linked : meant_by<int(int*)>(caller, __func__);
+  if (real != nullptr) return real(started);
+  *started = 0;
+  return 0;
 }
 
 // Open MPI calls it however it was itself started. The PMIx server is not told the caller's id.

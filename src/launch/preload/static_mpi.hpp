@@ -1,14 +1,28 @@
 // How an executable shows that MPI is linked into it, where no preloaded library sees MPI_Init.
 #pragma once
 
+#include <cstdint>
 #include <cstring>
 #include <string_view>
 
 namespace pset::launch {
 
+enum class Linkage : uint8_t { kNone, kDynamic, kStaticMpich, kStaticOpenMpi };
+
+[[nodiscard]] constexpr bool is_static(Linkage linkage) { return linkage > Linkage::kDynamic; }
+
+// We never see a static MPI's MPI_Init, but without its manager's variable it can only run alone.
+[[nodiscard]] inline bool lacks_manager(Linkage linkage, char* const* settings) {
+  const std::string_view needed = linkage == Linkage::kStaticMpich ? "PMI_FD=" : "PMIX_RANK=";
+  for (; settings != nullptr && *settings != nullptr; ++settings) {
+    if (std::strncmp(*settings, needed.data(), needed.size()) == 0) return false;
+  }
+  return is_static(linkage);
+}
+
 // Each library's start-up has one of these texts, even in a program without symbols. They are in
 // two halves, or pset's own programs would have them too.
-[[nodiscard]] inline bool holds_mpi(std::string_view bytes) {
+[[nodiscard]] inline Linkage static_mpi_in(std::string_view bytes) {
   const auto holds = [&](std::string_view first, std::string_view second) {
     std::string_view rest = bytes;
     while (const void* found = memmem(rest.data(), rest.size(), first.data(), first.size())) {
@@ -17,7 +31,8 @@ namespace pset::launch {
     }
     return false;
   };
-  return holds("Attempting to use an ", "MPI routine") || holds("ompi_mpi_", "init:");
+  if (holds("Attempting to use an ", "MPI routine")) return Linkage::kStaticMpich;
+  return holds("ompi_mpi_", "init:") ? Linkage::kStaticOpenMpi : Linkage::kNone;
 }
 
 }  // namespace pset::launch

@@ -24,6 +24,8 @@ static void take(const char* step, const char* value) {
     raise(atoi(value));
   }
   if (is(step, "detach") && daemon(1, 1) != 0) abort();
+  if (is(step, "system") && system(value) == -1) abort();
+  if (is(step, "touch")) fclose(fopen(value, "w"));
   if (is(step, "sleep")) sleep(atoi(value));
   if (is(step, "say")) dprintf(1, "%s\n", value);
   if (is(step, "handle")) signal(SIGUSR1, note_warning);

@@ -12,25 +12,25 @@ from test_launch_program import SOURCE, WHOLE, each_wrapper, only, start, static
 ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
 
 
-@pytest.mark.xfail(reason="nothing outside the program sees its MPI_Init")
 def test_a_static_program_that_ignores_the_launcher_writes_nothing(
         start, static_model):  # noqa: F811
     world = start(f"unset ${{!PMI_@}}; {static_model} init say=result sleep=1 finalize")
     assert world.status() == 1 and "result" not in world.output.read_text()
 
 
-@pytest.mark.parametrize("script", [
-    pytest.param("sleep 0.3; {}; :", id="wrapped"), pytest.param("", id="direct"),
-    pytest.param("env -u LD_PRELOAD sh -c 'sleep 0.3; {}; :'", id="unseen",
-                 marks=pytest.mark.xfail(reason="no code of pset's runs in either process"))])
-def test_a_static_mpi_that_never_calls_fails_the_job_however_briefly_it_runs(start_world, tmp_path,
-                                                                             script):
+@pytest.mark.parametrize("script, status, says", [
+    pytest.param("sleep 0.3; {}; :", 1, "world of size 1", id="wrapped"),
+    pytest.param("", 1, "world of size 1", id="direct"),
+    pytest.param("env -u LD_PRELOAD sh -c 'sleep 0.3; {}; :'", 74, "LD_PRELOAD", id="unseen")])
+def test_a_static_mpi_that_never_calls_fails_the_job_however_briefly_it_runs(
+        start_world, tmp_path, script, status, says):
     program = tmp_path / "model"
     subprocess.run(["cc", "-static", "-xc", "-", "-o", program], text=True, check=True, input=(
         'const char as_in_mpich[] = "Attempting to use an MPI routine"; int main() {}'))
     world = start_world("--nodes", 1, layout='[[set]]\nname = "all"\nranks = "0-1"\n',
                         program=None if script else [program], script=script.format(program))
-    assert world.status() == 1 and "world of size 1" in world.errors.read_text()
+    # A look may happen to see even the last.
+    assert {1: "world of size 1", status: says}[world.status()] in world.errors.read_text()
 
 
 def killed_after_finalize_behind_a_static_wrapper(model):
@@ -45,12 +45,11 @@ def test_a_kill_after_finalize_is_seen_behind_a_static_wrapper(start, model):  #
     assert world.status() == 0 and "result1" in world.output.read_text()
 
 
-@pytest.mark.xfail(reason="only the wrapper learns the status")
 @only("mpich")
 def test_a_kill_after_finalize_is_seen_behind_a_static_wrapper_without_pidfds(
         start, model):  # noqa: F811
     world = without_pidfds(start, script=killed_after_finalize_behind_a_static_wrapper(model))
-    assert world.status() != 0 or "result1" in world.output.read_text()
+    assert world.status() == 74 or "result1" in world.output.read_text()
 
 
 @pytest.fixture(scope="module")
@@ -71,13 +70,12 @@ def test_a_model_that_cannot_be_loaded_is_found_on_the_path(start, unloadable_mo
     assert world.status() == 127
 
 
-@pytest.mark.xfail(reason="nothing tells it from the next test's script")
 def test_a_missing_model_fails_the_job_whatever_its_wrapper_returns(start):  # noqa: F811
     assert start("./model; echo done").status() == 127
 
 
-def test_a_script_without_mpi_may_try_a_tool_that_is_missing(start):  # noqa: F811
-    assert start("no-such-tool; ./nor-this; echo done").status() == 0
+def test_a_trusted_script_without_mpi_may_try_a_tool_that_is_missing(start):  # noqa: F811
+    assert start("no-such-tool; ./nor-this; echo done", "--trust-wrapper").status() == 0
 
 
 def test_a_static_tool_may_run_alone_without_the_library(start, static_model):  # noqa: F811

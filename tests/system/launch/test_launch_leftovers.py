@@ -70,16 +70,19 @@ def test_a_filter_whose_pipe_is_held_open_does_not_lose_output_in_silence(start)
     assert world.status() == 74 and "tac (pid" in world.errors.read_text()
 
 
-def test_what_has_detached_is_left_alone_after_a_clean_end(start):
+@pytest.mark.parametrize("model", ["mpich"], indirect=True)
+@pytest.mark.parametrize("program, flags", [("{} init finalize", []), ("", ["--trust-wrapper"])],
+                         ids=["mpi", "trusted"])
+def test_what_has_detached_is_left_alone_after_a_clean_end(start, model, program, flags):
     world = start("""setsid timeout 60 sh -c 'until [ -e go ]; do sleep 0.05; done; touch copied' &
-                     """, "--linger", "1h")
+                     """ + program.format(model), "--linger", "1h", *flags)
     assert world.status() == 0 and world.errors.read_text() == ""
     (world.cluster.folder / "go").touch()
     eventually((world.cluster.folder / "copied").exists, 20)
 
 
 def test_what_has_detached_cannot_hold_the_launcher_by_printing(start):
-    world = start("setsid timeout 60 sh -c 'while echo; do :; done' &")
+    world = start("setsid timeout 60 sh -c 'while echo; do :; done' &", "--trust-wrapper")
     assert world.run.wait(30) == 0
 
 

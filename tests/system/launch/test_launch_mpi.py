@@ -156,10 +156,9 @@ def test_worlds_of_size_one_are_an_error(start_world, probe):
     assert "never called the launcher, as in a world of size 1" in world.errors.read_text()
 
 
-def test_an_mpi_program_that_never_calls_is_an_error(start_world, model):
-    world = start_world("--init-limit", "1s", script=f"{model} sleep=600 init")
-    assert world.status() == 1
-    assert "never called the launcher" in world.errors.read_text()
+def test_a_dynamically_linked_program_may_take_long_to_reach_mpi_init(start_world, model):
+    world = start_world("--init-limit", "1s", script=f"{model} sleep=3 init finalize")
+    assert world.status() == 0
 
 
 def check_ranks_finalize(start_world, probe, ask):

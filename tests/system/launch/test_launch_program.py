@@ -119,14 +119,20 @@ def test_a_wrapper_passes_on_the_kill_of_a_program_without_mpi(start, wrapper):
 @only("mpich")
 @pytest.mark.parametrize("script", [
     "sh -c 'kill -SEGV $$'; true", "LD_PRELOAD=libmpich.so.12 sh -c 'sleep 0.3; kill -9 $$'; true",
-    "{0} raise=11; {0} exit=3; {0} " + WHOLE, "{0} sleep=1"],
-    ids=["tool", "tool-with-mpi-library", "trial-runs", "help"])
+    "no-such-tool; ./nor-this; {0} " + WHOLE, "{0} sleep=1"],
+    ids=["tool", "tool-with-mpi-library", "missing-tools", "help"])
 def test_what_a_script_tolerates_is_no_fault_of_its_rank(start, model, script):
     world = start(script.format(model))
     assert world.status() == 0 and "pset:" not in world.errors.read_text()
 
 
-@pytest.mark.parametrize("code, status", [(-1, 255), (137, 137), (256, 1), (1000, 232)])
+@only("mpich")
+def test_a_trusted_wrapper_may_make_trial_runs(start, model):
+    world = start(f"{model} raise=11; {model} exit=3; {model} {WHOLE}", "--trust-wrapper")
+    assert world.status() == 0 and "pset:" not in world.errors.read_text()
+
+
+@pytest.mark.parametrize("code, status", [(-1, 255), (0, 1), (137, 137), (256, 1), (1000, 232)])
 def test_an_abort_code_is_quoted_whole(start, model, code, status):
     world = start(f"exec {model} init !abort={code} await=never")
     assert world.status() == status

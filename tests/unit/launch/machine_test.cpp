@@ -114,10 +114,9 @@ TEST_F(MachineTest, AProgramThatNeverRanAnywhereEndsTheJob) {
 }
 
 TEST_F(MachineTest, AQuietExitOfAnMpiProgramIsAFailure) {
-  for (const auto& [stage, kind] :
-       {std::pair{Stage::kLoaded, Kind::kSingleton}, {Stage::kInitialized, Kind::kUnfinalized}}) {
+  for (const Kind kind : {Kind::kSingleton, Kind::kUnfinalized}) {
     ASSERT_EQ(meet({}), "start");
-    EXPECT_EQ(step(RankExited{2, 0, stage}), "kill");
+    EXPECT_EQ(step(RankFailed{kind, 2}), "kill");
     EXPECT_EQ(step(RanksGone{}), "arrive");
     EXPECT_EQ(brought_.kind, kind);
   }

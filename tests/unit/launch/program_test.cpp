@@ -14,9 +14,9 @@ constexpr pid_t kProgram = 7;
 Time time_of_exit(const Report& exits, Time heard) {
   RankProgram program;
   program.hear(kProgram, {Report::Kind::kCallsInit}, heard);
-  program.hear(kProgram, exits, heard);
+  program.hear(kProgram, exits, time_of(exits, heard - 1s, heard));
   program.note_reaped({kProgram, 42}, heard);
-  return program.outcome(std::nullopt, true).value_or(RankProgram::Death()).time;
+  return judge(program.history(), {}).value_or(Verdict()).time;
 }
 
 TEST(RankProgram, AnExitCountsFromItsCallThoughTheLauncherHearsOfItLate) {
