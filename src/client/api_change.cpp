@@ -94,6 +94,7 @@ pset_status pset_change_combine(pset_change* change, const char* name, pset_comb
                                 size_t count) {
   return guarded([&] {
     return combination(how, parents, versions, count).and_then([&](Edit&& edit) {
+      edit.inherits_repair = true;
       return add_edit(change, std::move(edit), free_name(name));
     });
   });

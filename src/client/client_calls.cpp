@@ -163,6 +163,8 @@ void Client::pursue(OpenCall& open, const SubmissionPointer& submission) {
   open.submission = submission;
   submissions_.pursue(submission,
                       open.deadline == kNever ? Duration() : open.deadline - open.started);
+  if (std::holds_alternative<EndCall>(open.call) && submission->attempt == 0)
+    submission->request.seen = attachment.marks.floor();
 }
 
 void Client::retry(OpenCall& open, const Submission::Action& action) {

@@ -168,9 +168,10 @@ struct Change {
   std::optional<MemoryCheckpoint> in_memory;
   std::optional<WorldNote> note;
   std::vector<DeclareKeeper> keepers;
+  Runs latecomers;  // spares that have attached as ranks which had been given up on
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
-              released, ousted, surrendered, status, slots, in_memory, note, keepers)
+              released, ousted, surrendered, status, slots, in_memory, note, keepers, latecomers)
 };
 
 // The job's final status, if this change gives it.

@@ -35,12 +35,27 @@ Result<> note_shared(const std::vector<Shared<Value>>& groups, const Attachments
 Result<> Directory::apply(Index index, Duration time, const Change& change) {
   if (!change.attached.empty() || !change.outcomes.empty()) last_outcome_ = index;
   if (change.hold) last_hold_ = index;
+  note_losses(change, index);
   return (change.layout ? apply_layout(*change.layout) : Result<>())
       .and_then([&] { return apply_processes(change, time); })
       .and_then([&] { return apply_sets(change, index); })
+      .map([&] { open_repairs_.apply(index, change, view_); })
       .map([&] { apply_values(change); })
       .map([&] { apply_world(index, time, change); })
       .and_then([&] { return apply_controls(change); });
+}
+
+// Launchers judge for themselves what the loss of a slot has cost.
+void Directory::note_losses(const Change& change, Index index) {
+  static const Family slots = family_named(kLaunchersFamily);
+  for (const Departed& departed : change.departed) {
+    if (departed.cause == Cause::kLeft || length(departed.processes) > kMaxProcesses) continue;
+    for_each_number(departed.processes, [&](uint32_t number) {
+      const ProcessId id(number);
+      if (processes_.is_live(id) && !processes_.is_spare(id) && family_of(id) != slots)
+        open_repairs_.note_loss(index);
+    });
+  }
 }
 
 Result<> Directory::apply_layout(const Layout& layout) {
@@ -101,6 +116,8 @@ Result<> Directory::apply_processes(const Change& change, Duration time) {
   Result<> noted = note_shared(change.boots, change.attached, processes_, boots_).and_then([&] {
     return note_shared(change.families, change.attached, processes_, families_);
   });
+  if (noted && !change.latecomers.empty())
+    noted = note_shared({{1U, change.latecomers}}, change.attached, processes_, latecomers_);
   if (!noted) return noted;
   for (const auto& [family, ids] : change.families) family_sizes_[family] += length(ids);
   for (const Departed& departed : change.departed) {

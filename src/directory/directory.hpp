@@ -8,6 +8,7 @@
 #include "directory/blocks.hpp"
 #include "directory/fault_memory.hpp"
 #include "directory/history.hpp"
+#include "directory/open_repairs.hpp"
 #include "directory/process_table.hpp"
 #include "directory/view.hpp"
 #include "directory/world_state.hpp"
@@ -27,6 +28,8 @@ class Directory {
   [[nodiscard]] BootId boot_of(ProcessId id) const { return boots_.get(id); }
   [[nodiscard]] Family family_of(ProcessId id) const { return families_.get(id); }
   [[nodiscard]] const RunTable<Family>& families() const { return families_; }
+  // It has attached as one of the layout's ranks, after that had been given up on.
+  [[nodiscard]] bool is_latecomer(ProcessId id) const { return latecomers_.get(id) != 0; }
   // Family 0 never does.
   [[nodiscard]] bool has_died_out(Family family) const {
     return family != Family() && !family_sizes_.contains(family);
@@ -66,6 +69,7 @@ class Directory {
     return job_status_.was_provisional() ? job_status_.conclusion() : ended_;
   }
   [[nodiscard]] const JobStatus& job_status() const { return job_status_; }
+  [[nodiscard]] const OpenRepairs& open_repairs() const { return open_repairs_; }
   // Of what a launched world's rank 0 was last given to read; nothing if none had any input.
   [[nodiscard]] const std::optional<InputMark>& input() const { return input_; }
   // The last that was committed. It may have been lost since.
@@ -117,6 +121,7 @@ class Directory {
   [[nodiscard]] Result<> apply_enlisted(const Enlisted& enlisted, Duration time);
   [[nodiscard]] Result<> apply_processes(const Change& change, Duration time);
   [[nodiscard]] Result<> apply_sets(const Change& change, Index index);
+  void note_losses(const Change& change, Index index);
   void note_last_members(const Change& change);
   void apply_values(const Change& change);
   void apply_world(Index index, Duration time, const Change& change);
@@ -157,6 +162,8 @@ class Directory {
   std::optional<WorldCheckpoint> checkpoint_;
   std::optional<WorldCheckpoint> on_disk_;
   std::map<NodeId, Address> keepers_;
+  OpenRepairs open_repairs_;
+  RunTable<uint32_t> latecomers_;  // 1 for each
 
  public:
   // Snapshots store it in this form, so add members only at the end.
@@ -164,7 +171,8 @@ class Directory {
                   layout_, layout_ranks_, layout_sets_made_, successors_, first_attach_time_,
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
                   disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_,
-                  blocks_, in_memory_, suspects_, world_, checkpoint_, on_disk_, keepers_)
+                  blocks_, in_memory_, suspects_, world_, checkpoint_, on_disk_, keepers_,
+                  open_repairs_, latecomers_)
 };
 
 }  // namespace pset

@@ -1,6 +1,7 @@
 #include "directory/needs.hpp"
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <utility>
 
@@ -29,6 +30,14 @@ std::optional<Family> only_one(const std::set<Family>& families) {
   return families.size() == 1 ? std::optional(*families.begin()) : std::nullopt;
 }
 
+std::optional<Family> launchers_family(const Directory& directory) {
+  static const std::array families{family_named(kLaunchersFamily), family_named(kBlocksFamily)};
+  for (const Family family : families) {
+    if (!directory.has_died_out(family)) return family;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Kind kind_of(const Directory& directory, ProcessId process) {
@@ -55,17 +64,20 @@ void Needs::note(ProcessId member, std::string_view set, pset_repair repair) {
   if (repair == PSET_REPAIR_REPLACE_LAUNCH) bound_.insert(member);
   if (directory_.process(member)) return;
   if (const std::optional<Family> declared = declared_family(set)) {
-    adopted_[member] = *declared;
+    declared_[member] = *declared;
     return;
   }
   const auto& late = strangers().by_rank;
   const auto itself = late.find(member);
   const bool overruled = itself != late.end() && !is_of_slots(kinship_within(set).family);
   const Kinship own = kinship_within(set);
-  if (const std::optional<Family> family = overruled ? itself->second : own.family) {
-    adopted_.try_emplace(member, *family);
-  } else if (const auto guess = own.known ? std::nullopt : guess_for_absent(set)) {
-    guessed_.try_emplace(member, *guess);
+  const std::optional<Family> family = overruled ? itself->second : own.family;
+  if (family) adopted_.try_emplace(member, *family);
+  if (family.value_or(Family()) != Family() || !is_late(set)) return;
+  if (const std::optional<Family> slots = family ? std::nullopt : launchers_family(directory_)) {
+    guessed_.try_emplace(member, *slots);
+  } else {
+    awaited_.insert(member);
   }
 }
 
@@ -79,7 +91,8 @@ Need Needs::in_place_of(ProcessId member) {
   const Kind kind = kind_of(directory_, member);
   const auto launch = bound_.contains(member) ? std::optional(kind.launch) : std::nullopt;
   if (directory_.process(member)) return need(kind.family, launch);
-  for (const auto* families : {&adopted_, &guessed_}) {
+  if (awaited_.contains(member) && !declared_.contains(member)) return {.own_process = true};
+  for (const auto* families : {&declared_, &adopted_, &guessed_}) {
     if (families->contains(member)) return need(families->at(member), launch);
   }
   return need(std::nullopt, launch);
@@ -92,6 +105,11 @@ Need Needs::beside(ProcessId member, std::string_view set, pset_repair repair) {
 }
 
 Need Needs::of_newcomer(std::string_view set) { return need(family_in(set), std::nullopt); }
+
+ProcessId Needs::latecomer(ProcessId member) {
+  const auto found = strangers().latecomers.find(member);
+  return found == strangers().latecomers.end() ? ProcessId() : found->second;
+}
 
 Need Needs::need(std::optional<Family> family, std::optional<uint32_t> launch) const {
   const bool died_out = family && !is_of_slots(family) && directory_.has_died_out(*family) &&
@@ -146,12 +164,10 @@ const Needs::Strangers& Needs::strangers() {
   for (const ProcessId spare : spares) ++found.spares[directory_.family_of(spare)];
   for (const ProcessId spare : spares) {
     const Family family = directory_.family_of(spare);
-    if (found.spares[family] != directory_.live_count_of(family)) {
-      if (family != Family() && !is_of_slots(family)) found.at_work.insert(family);
-      continue;
-    }
-    found.first = found.first.value_or(family);
     const Label label = directory_.process(spare).value_or(ProcessRecord()).label;
+    if (directory_.is_latecomer(spare)) found.latecomers.try_emplace(id_of_rank(label.rank), spare);
+    if (found.spares[family] != directory_.live_count_of(family)) continue;
+    found.first = found.first.value_or(family);
     if (label.launch == 0) found.by_rank.try_emplace(id_of_rank(label.rank), family);
   }
   return found;
@@ -162,11 +178,16 @@ std::optional<Family> Needs::declared_family(std::string_view set) const {
   return found == directory_.layout_families().end() ? std::nullopt : std::optional(found->second);
 }
 
-std::optional<Family> Needs::guess_for_absent(std::string_view set) {
-  const std::optional<Family> guess = family_in(set);
-  const std::set<Family>& at_work = strangers().at_work;
-  const bool safe = guess ? !at_work.contains(*guess) : at_work.empty();
-  return safe ? guess : strangers().first.value_or(Family());
+bool Needs::is_late(std::string_view set) {
+  if (const auto known = late_.find(set); known != late_.end()) return known->second;
+  const SetPointer current = directory_.view().find(set);
+  const auto found = relations().find(set);
+  const LayoutSet* awaited = found == relations().end() ? nullptr : found->second.awaited;
+  if (!current && awaited == nullptr) return false;
+  const Slots slots = current ? current->members.slots() : first_list(directory_, *awaited);
+  return late_[std::string(set)] = std::ranges::all_of(slots, [&](Slot slot) {
+           return !directory_.process(owner(slot)) || directory_.is_latecomer(owner(slot));
+         });
 }
 
 // A union may couple different programs, so what it tells is only a guess.

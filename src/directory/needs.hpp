@@ -26,11 +26,13 @@ struct Need {
   std::optional<uint32_t> launch;
   std::optional<Family> family;
   bool some_family = false;  // any but 0
+  bool own_process = false;  // no spare will do: see Needs::latecomer()
   auto operator<=>(const Need&) const = default;
 
   // Calls `visit(Value&)` for each kind that meets it.
   template <class Value, class Visit>
   void for_each_match(std::map<Kind, Value>& kinds, Visit visit) const {
+    if (own_process) return;
     for (auto item = kinds.lower_bound({launch.value_or(0)}); item != kinds.end(); ++item) {
       const Kind& kind = item->first;
       if (launch && kind.launch != *launch) return;
@@ -58,8 +60,8 @@ struct Need {
 // Where those are of several families, any will do. Unless the layout gives one, a program that
 // holds no rank yet overrules that with a process that has the rank's own label.
 //
-// A set of which nobody came may be a late program's. So it never goes to a named family that holds
-// other ranks, but for launchers' slots.
+// A set of which nobody came in time may be a late program's. So each of its ranks waits for its
+// own process, unless the layout or those latecomers name a family, or the job is the launchers'.
 class Needs {
  public:
   // `directory` must outlive it, and not change meanwhile.
@@ -73,6 +75,8 @@ class Needs {
   [[nodiscard]] Need beside(ProcessId member, std::string_view set, pset_repair repair);
   // To join a set that has no member.
   [[nodiscard]] Need of_newcomer(std::string_view set);
+  // The spare that has attached under the label of this rank, which never came; 0 if none has.
+  [[nodiscard]] ProcessId latecomer(ProcessId member);
 
  private:
   struct Relations {
@@ -88,15 +92,15 @@ class Needs {
   struct Strangers {
     std::map<Family, uint32_t> spares;  // of every family
     std::optional<Family> first;
-    std::set<Family> at_work;  // the others that have a name and spares, but for launchers' slots
-    std::map<ProcessId, Family> by_rank;  // by the id that was kept for the rank in its label
+    std::map<ProcessId, Family> by_rank;        // by the id that was kept for the rank in its label
+    std::map<ProcessId, ProcessId> latecomers;  // by the same, of every family
   };
 
   [[nodiscard]] Need need(std::optional<Family> family, std::optional<uint32_t> launch) const;
   [[nodiscard]] std::map<std::string_view, Relations>& relations();
   [[nodiscard]] Kinship kinship_within(std::string_view set);
   [[nodiscard]] std::optional<Family> declared_family(std::string_view set) const;
-  [[nodiscard]] std::optional<Family> guess_for_absent(std::string_view set);
+  [[nodiscard]] bool is_late(std::string_view set);
   [[nodiscard]] std::optional<Family> family_in(std::string_view set);
   [[nodiscard]] std::optional<Family> family_around(std::string_view set);
   [[nodiscard]] const Strangers& strangers();
@@ -104,8 +108,11 @@ class Needs {
   const Directory& directory_;
   IdSet bound_;  // to their launch
   bool knows_awaited_ = false;
-  std::map<ProcessId, Family> adopted_;  // by ranks that never came
-  std::map<ProcessId, Family> guessed_;  // the same, from sets that tell no family
+  std::map<ProcessId, Family> adopted_;   // by ranks that never came
+  std::map<ProcessId, Family> declared_;  // the same, from the layout
+  std::map<ProcessId, Family> guessed_;   // the same, from sets that tell no family
+  IdSet awaited_;                         // those of them that take no spare
+  std::map<std::string, bool, std::less<>> late_;
   std::optional<std::map<std::string_view, Relations>> relations_;
   std::map<std::string, Kinship, std::less<>> kinships_;
   std::optional<Strangers> strangers_;

@@ -71,7 +71,8 @@ struct Edit {
   uint32_t rank = 0;             // for kReplace
   std::vector<SetName> parents;  // for the three combinations
   pset_repair repair = PSET_REPAIR_REPLACE;
-  PSET_FIELDS(kind, set, members, rank, parents, repair)
+  bool inherits_repair = false;  // from its first parent, in place of `repair`
+  PSET_FIELDS(kind, set, members, rank, parents, repair, inherits_repair)
 };
 
 struct Publish {
@@ -309,7 +310,8 @@ struct Request {
                Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint, WorldNote, Swap,
                DeclareKeeper>
       action;
-  PSET_FIELDS(id, base, node, author, action)
+  Epoch seen;  // with an End: the newest that its caller had been given
+  PSET_FIELDS(id, base, node, author, action, seen)
 };
 
 constexpr size_t kRememberedOutcomes = 1U << 16;  // three full batches

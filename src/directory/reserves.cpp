@@ -108,9 +108,10 @@ class Survey {
   [[nodiscard]] Unfilled why_vacant(ProcessId former, const std::optional<CrashBar>& bar) {
     if (directory_.processes().departure(former) == Cause::kLeft) return Unfilled::kLeft;
     if (bar) return bar->allows_none() ? Unfilled::kCrashes : Unfilled::kCrashesThere;
+    const Need need = needs_.in_place_of(former);
+    if (need.own_process) return Unfilled::kNobodyCame;
     if (directory_.spare_count() == 0) return Unfilled::kNoSpare;
     if (stock_.empty()) return Unfilled::kSparesUnusable;
-    const Need need = needs_.in_place_of(former);
     if (can_meet(need)) return Unfilled::kPending;
     return can_meet(of_any_launch(need)) ? Unfilled::kOtherLaunch : Unfilled::kOtherFamily;
   }
@@ -173,6 +174,9 @@ std::string_view to_string(Unfilled why) {
       return "no usable spare is of the same family";
     case Unfilled::kCrashesThere:
       return "it has crashed too often where it has run";
+    case Unfilled::kNobodyCame:
+      return "no rank of the set came in time, and the layout gives it no family to take spares "
+             "from";
     case Unfilled::kLeft:
       return "its process left, so only a publish fills it";
     case Unfilled::kPending:

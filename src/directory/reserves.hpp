@@ -30,7 +30,8 @@ enum class Unfilled : uint8_t {
   kLeft,            // its holder left for good; only a publish fills it
   kPending,         // a spare is there, and the next repair will use it
   kOtherFamily,     // the usable spares are all of another
-  kCrashesThere     // it has crashed too often, and takes a spare only where it has not
+  kCrashesThere,    // it has crashed too often, and takes a spare only where it has not
+  kNobodyCame       // it waits for its own process
 };
 
 // Vacant ranks of one set that is not a union.

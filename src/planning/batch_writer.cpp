@@ -56,6 +56,7 @@ void merge(Change& change, Change& part) {
   if (part.note) change.note = std::move(part.note);
   if (part.input) change.input = part.input;
   move_onto(change.released, part.released);
+  for_each_number(part.latecomers, [&](uint32_t id) { append(change.latecomers, id); });
   move_onto(change.slots, part.slots);
   move_onto(change.keepers, part.keepers);
   if (part.origin) change.origin = part.origin;

@@ -152,7 +152,9 @@ class Publisher {
       return fail(PSET_BAD_ARGUMENT, "this change has deleted {}", parent.name);
     }
     if (edit.kind != EditKind::kUnion) {
-      draft_.create(name, combine(edit), edit.repair);
+      const pset_repair repair =
+          edit.inherits_repair ? repair_of(edit.parents.front().name) : edit.repair;
+      draft_.create(name, combine(edit, repair), repair);
       return {};
     }
     if (draft_.unions().size() >= kMaxUnions) {
@@ -162,8 +164,14 @@ class Publisher {
     return {};
   }
 
+  [[nodiscard]] pset_repair repair_of(const std::string& name) const {
+    const auto changed = draft_.working().find(name);
+    return changed != draft_.working().end() ? changed->second.repair
+                                             : draft_.view().find(name)->repair;
+  }
+
   // An intersection or a difference.
-  Slots combine(const Edit& edit) {
+  Slots combine(const Edit& edit, pset_repair repair) {
     draft_.follow_unions();
     Slots slots = draft_.read(edit.parents.front().name);
     const bool keep_shared = edit.kind == EditKind::kIntersection;
@@ -172,7 +180,7 @@ class Publisher {
       draft_.spend(slots.size());
       std::erase_if(slots, [&](Slot slot) { return other.contains(owner(slot)) != keep_shared; });
     }
-    if (edit.repair == PSET_REPAIR_SHRINK) std::erase_if(slots, is_vacant);
+    if (repair == PSET_REPAIR_SHRINK) std::erase_if(slots, is_vacant);
     return slots;
   }
 

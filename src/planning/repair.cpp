@@ -76,7 +76,8 @@ std::vector<Repair::Group> Repair::group_places(Duration wall_time) {
   }
   std::ranges::stable_sort(groups, std::greater(), [](const Group& group) {
     const Order& order = group.order;
-    return std::tuple(order.need.launch.has_value(), order.need.family.has_value(), order.count);
+    return std::tuple(order.need.own_process, order.need.launch.has_value(),
+                      order.need.family.has_value(), order.count);
   });
   return groups;
 }
@@ -94,6 +95,10 @@ void Repair::fill(const std::vector<Group>& groups, SparePicker& spares) {
     if (!is_loner(group.order)) households[group.order.home].orders.push_back(group.order);
   }
   for (const Group& group : groups) {
+    if (group.order.need.own_process) {
+      seat_latecomers(group, spares);
+      continue;
+    }
     if (is_loner(group.order)) {
       fill(group, std::nullopt, spares);
       continue;
@@ -117,6 +122,17 @@ void Repair::fill(const Group& group, std::optional<NodeId> node, SparePicker& s
   }
   if (const std::optional<CrashBar>& bar = group.order.bar; bar && taken.empty()) {
     verdict_.next_chance = std::min(bar->until, verdict_.next_chance.value_or(bar->until));
+  }
+}
+
+void Repair::seat_latecomers(const Group& group, SparePicker& spares) {
+  for (const ProcessId former : group.formers) {
+    if (const ProcessId own = needs_.latecomer(former); own != ProcessId() && spares.take(own)) {
+      fillings_[former] = own.value;
+      append(verdict_.enlisted, own, former);
+    } else {
+      ++verdict_.unfilled;
+    }
   }
 }
 

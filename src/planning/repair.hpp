@@ -46,6 +46,7 @@ class Repair {
   [[nodiscard]] std::vector<Group> group_places(Duration wall_time);
   void fill(const std::vector<Group>& groups, SparePicker& spares);
   void fill(const Group& group, std::optional<NodeId> node, SparePicker& spares);
+  void seat_latecomers(const Group& group, SparePicker& spares);
   void mend(Damage damage);
 
   const Directory& directory_;

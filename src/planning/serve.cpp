@@ -107,6 +107,7 @@ class Server {
       const Run ids{attached.process.value, count_of(request), 1};
       Change change{.boots = shared_by(ids, attach.boot),
                     .families = shared_by(ids, attach.family)};
+      if (state_.startup.is_late(attach, attach.label.rank)) change.latecomers = {ids};
       change.attached.push_back(attached, attach.followers, attach.contacts);
       batch_.writer().add(std::move(change));
       if (!attached.spare && directory_.drained().test(request.node)) drain_late(request.node);
@@ -147,12 +148,15 @@ class Server {
   Result<> carry_out(const Request& request, const End& end) {
     if (Result<> checked = check_reason(end.reason); !checked) return checked;
     const JobStatus& status = directory_.job_status();
+    const std::optional<End> unmet =
+        end.by_program ? directory_.open_repairs().loss(request.seen) : std::nullopt;
     Change change{.end = end, .author = request.author};
     if (directory_.ended()) {
       change = {.status = {{.conclusion = status.loss().value_or(end)}}};
-    } else if (end.status == 0 && (status.loss() || !status.awaited().empty())) {
-      change.status = {.provisional = true};
-      if (status.awaited().empty()) change.status->conclusion = status.loss();
+    } else if (end.status == 0 && (unmet || status.loss() || !status.awaited().empty())) {
+      change.status = {.loss = unmet, .provisional = true};
+      if (status.awaited().empty())
+        change.status->conclusion = status.loss() ? status.loss() : unmet;
     }
     batch_.writer().add(std::move(change));
     return {};

@@ -39,6 +39,10 @@ class SparePicker {
   [[nodiscard]] std::optional<NodeId> node_for_all(const std::vector<Order>& orders);
   // Takes a given spare. False if it has been taken.
   bool reserve(ProcessId spare) { return taken_.insert(spare); }
+  // The same, but not from a barred node.
+  [[nodiscard]] bool take(ProcessId spare) {
+    return !barred_.test(node_of(spare)) && reserve(spare);
+  }
 
  private:
   // One node's spares that meet one need. The order of the members is that of preference.

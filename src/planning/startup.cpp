@@ -6,6 +6,14 @@
 #include "directory/needs.hpp"
 
 namespace pset {
+namespace {
+
+bool claims(const Attach& attach, uint32_t rank, const Directory& directory) {
+  return attach.label.launch == 0 && rank < directory.layout_ranks() && !attach.spare &&
+         attach.previous == ProcessId();
+}
+
+}  // namespace
 
 Startup::Startup(const Directory& directory) : directory_(directory) {
   const Layout& layout = directory.layout();
@@ -52,12 +60,16 @@ Result<Attached> Startup::admit(const Request& request, const Attach& attach) co
 
 Startup::Place Startup::place_of(const Attach& attach, uint32_t rank) const {
   const ProcessId kept = id_of_rank(rank);
-  if (attach.label.launch != 0 || rank >= directory_.layout_ranks() || attach.spare ||
-      attach.previous != ProcessId() || !directory_.processes().is_unused(kept)) {
+  if (!claims(attach, rank, directory_) || !directory_.processes().is_unused(kept)) {
     return Place::kOutsideLayout;
   }
   const bool idle_slot = !listed_.contains(kept) && is_launched(attach.family);
   return spares_.contains(kept) || idle_slot ? Place::kSpare : Place::kMember;
+}
+
+bool Startup::is_late(const Attach& attach, uint32_t rank) const {
+  return claims(attach, rank, directory_) &&
+         directory_.processes().departure(id_of_rank(rank)) == Cause::kNeverCame;
 }
 
 ProcessId Startup::fresh_id() const {
@@ -76,7 +88,11 @@ uint32_t Startup::like_followers(const Attach& attach) const {
   if (!fit || attach.previous != ProcessId()) return 0;
   const Place place = place_of(attach, rank);
   uint32_t count = 0;
-  while (count < attach.followers && place_of(attach, rank + count + 1) == place) ++count;
+  const bool late = is_late(attach, rank);
+  const auto is_alike = [&](uint32_t next) {
+    return place_of(attach, next) == place && is_late(attach, next) == late;
+  };
+  while (count < attach.followers && is_alike(rank + count + 1)) ++count;
   return count;
 }
 

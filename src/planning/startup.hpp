@@ -21,6 +21,8 @@ class Startup {
   [[nodiscard]] Result<Attached> admit(const Request& request, const Attach& attach) const;
   // How many of its followers would get the next ids, and the same role.
   [[nodiscard]] uint32_t like_followers(const Attach& attach) const;
+  // Whether it comes to take that rank of the layout, which has been given up on.
+  [[nodiscard]] bool is_late(const Attach& attach, uint32_t rank) const;
 
   // Whether the start-up limit runs: some process has attached, and some set waits for a rank.
   [[nodiscard]] bool is_under_way() const;

@@ -46,6 +46,16 @@ else:
     assert job.status() == 3
 
 
+def test_a_rank_that_is_lost_between_the_last_meeting_and_the_end_fails_the_job(start):
+    job = start("""
+while rank == 0 and me.check(ocean) != pset.State.CHANGED:
+    time.sleep(0.02)
+if rank != 1:
+    end()""")
+    os.kill(job.writer, signal.SIGKILL)
+    assert job.status() == 74 and "had not met again" in job.reason
+
+
 def test_one_ranks_failure_does_not_cut_anothers_writing_short(start):
     job = start("end(); rank == 0 and sys.exit(3)", flags=["--grace", "0.1s"])
     job.stays_open(3)

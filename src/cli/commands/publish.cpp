@@ -29,7 +29,7 @@ Example: pset publish create io ocean/0-3,spare remove ocean@6 ocean/0-3)";
 
 struct PublishOptions {
   std::vector<std::string> words;
-  std::string on_failure = "replace";
+  std::string on_failure;
   PlannedMove move;
 };
 
@@ -50,6 +50,10 @@ constexpr std::array kVerbs{Verb{"create", EditKind::kCreate, 2},
 const std::map<std::string, pset_repair> kRepairs{{"replace", PSET_REPAIR_REPLACE},
                                                   {"shrink", PSET_REPAIR_SHRINK},
                                                   {"same-launch", PSET_REPAIR_REPLACE_LAUNCH}};
+
+std::optional<pset_repair> repair_named(const std::string& name) {
+  return name.empty() ? std::nullopt : std::optional(kRepairs.at(name));
+}
 
 struct Clause {
   EditKind kind;
@@ -83,7 +87,8 @@ std::vector<Clause> parse_clauses(std::span<const std::string> words) {
 // Turns clauses into one change. Names without a version, and ranks, are read from `view`.
 class ChangeBuilder {
  public:
-  ChangeBuilder(const pset_view& view, pset_repair repair) : view_(view), repair_(repair) {}
+  ChangeBuilder(const pset_view& view, std::optional<pset_repair> repair)
+      : view_(view), repair_(repair) {}
 
   void add(const Clause& clause) {
     switch (clause.kind) {
@@ -131,7 +136,8 @@ class ChangeBuilder {
 
   void create(const Clause& clause) {
     const std::vector<uint32_t> ids = members(clause.operands[0]);
-    check(pset_change_create(&change(), new_name(clause.set), ids.data(), ids.size(), repair_));
+    check(pset_change_create(&change(), new_name(clause.set), ids.data(), ids.size(),
+                             repair_.value_or(PSET_REPAIR_REPLACE)));
   }
 
   void resize(const Clause& clause, decltype(pset_change_add)* edit) {
@@ -159,6 +165,10 @@ class ChangeBuilder {
     }
     check(pset_change_combine(&change(), new_name(clause.set), how, names.data(), versions.data(),
                               names.size()));
+    if (!repair_) return;
+    Edit& edit = change().publish.edits.back();
+    edit.repair = *repair_;
+    edit.inherits_repair = false;
   }
 
   [[nodiscard]] uint64_t version(const SetName& set) {
@@ -214,7 +224,7 @@ class ChangeBuilder {
   }
 
   const pset_view& view_;
-  pset_repair repair_;
+  std::optional<pset_repair> repair_;
   std::set<std::string> created_;  // by this change, and so not in the view
   std::set<std::string> read_;     // the versions that bare names have stood for
   ChangeHandle change_{pset_change_new()};
@@ -234,12 +244,12 @@ int publish(const Context& context, const PublishOptions& options) {
   if (options.move.is_asked()) {
     // A bad edit must fail before the wait. A restart during it makes these versions old.
     const ViewHandle early = observer.latest();
-    ChangeBuilder trial(*early, kRepairs.at(options.on_failure));
+    ChangeBuilder trial(*early, repair_named(options.on_failure));
     for (const Clause& clause : clauses) trial.add(clause);
     options.move.await_checkpoint(context.dir);
   }
   const ViewHandle before = observer.latest();
-  ChangeBuilder builder(*before, kRepairs.at(options.on_failure));
+  ChangeBuilder builder(*before, repair_named(options.on_failure));
   for (const Clause& clause : clauses) builder.add(clause);
   const ViewHandle after = observer.publish(builder.change());
   if (!after) throw builder.doubt();

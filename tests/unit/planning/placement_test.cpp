@@ -373,7 +373,8 @@ TEST(LateProgram, GetsItsRanksThoughItIsOfAnotherFamilyThanThoseWhoCame) {
     job.pass(10s);
     const uint32_t late = job.attach({.label = {launch, 1}, .family = Family(22)}, 1);
     job.pass(5s);
-    EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(1, late)) << sets << launch;
+    EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(1, launch == 0 ? late : 0))
+        << sets << launch;
   }
 }
 
@@ -388,6 +389,32 @@ TEST(LateProgram, LosesNoRankToAnotherProgramsSpares) {
     job.pass(5s);
     EXPECT_THAT(ids_of(*job.view().find("air")), ElementsAre(late)) << sets;
   }
+}
+
+TEST(LateProgram, GetsEachOfItsRanksItselfIfNoFamilyIsNamed) {
+  Job job(R"(startup_limit = "5s"
+             set = [{name = "air", ranks = "0-1"}, {name = "ocean", ranks = "2"},
+                    {name = "flat", ranks = "0-2"}])");
+  job.attach_rank(2);
+  job.attach_rank(3);
+  job.pass(10s);
+  job.attach({.spare = true}, 0);
+  const uint32_t second = job.attach_rank(1);
+  job.pass(5s);
+  EXPECT_THAT(ids_of(*job.view().find("air")), ElementsAre(0, second));
+  job.elect();
+  const uint32_t first = job.attach_rank(0);
+  job.pass(5s);
+  EXPECT_THAT(ids_of(*job.view().find("flat")), ElementsAre(first, second, 3));
+}
+
+TEST(LayoutsFamily, MayBeEmptyToAskForSparesThatNameNone) {
+  Job job(R"(startup_limit = "5s"
+             set = [{name = "ocean", ranks = "0"}, {name = "air", ranks = "1", family = ""}])");
+  job.attach_rank(0);
+  const uint32_t spare = job.attach_rank(2);
+  job.pass(10s);
+  EXPECT_THAT(ids_of(*job.view().find("air")), ElementsAre(spare));
 }
 
 TEST(LayoutsFamily, KeepsAllOthersOutBeforeItComesAndAfterItHasDiedOut) {

@@ -1,0 +1,75 @@
+// What becomes of a program's end with status 0 after a member was lost.
+#include "job.hpp"
+
+namespace pset::test {
+namespace {
+
+void meet(Job& job, const std::string& name) {
+  job.arrive(job.current(name), job.view().meetings(name) + 1, ids_of(*job.view().find(name)));
+  job.settle();
+}
+
+int32_t status_after_end(Job& job, Epoch seen) {
+  job.elect();
+  job.planner->submit({.id = RequestId(1U << 30),
+                       .base = job.applied(),
+                       .author = ProcessId(1),
+                       .action = End{.by_program = true},
+                       .seen = seen});
+  job.settle();
+  EXPECT_EQ(job.directory.ended().value_or(End{-1}).status, 0);
+  return job.directory.concluded().value_or(End{-1}).status;
+}
+
+int32_t status_after_end(Job& job) { return status_after_end(job, job.view().epoch()); }
+
+TEST(EndAfterALoss, LacksResultsThoughASpareHasTheRank) {
+  for (const uint32_t processes : {6U, 7U}) {
+    for (const Cause cause : {Cause::kCrashed, Cause::kNodeSilent, Cause::kDrained}) {
+      Job job(kCoupled, processes);
+      meet(job, "coupled");
+      job.kill({3}, cause);
+      EXPECT_EQ(status_after_end(job), kResultsLost) << processes << to_string(cause);
+    }
+  }
+}
+
+TEST(EndAfterALoss, IsCleanOnceASetOfTheLostMemberHasMetAgain) {
+  for (const char* again : {"ocean", "coupled"}) {
+    Job job(kCoupled, 7);
+    for (const char* name : {"coupled", "ocean", "ice"}) meet(job, name);
+    job.kill({3});
+    meet(job, again);
+    EXPECT_EQ(status_after_end(job), 0) << again;
+  }
+}
+
+TEST(EndAfterALoss, NeedsAMeetingOfEachSeparateComponentThatWasStruck) {
+  Job job(R"(set = [{name = "a", ranks = "0-1"}, {name = "b", ranks = "2-3"}])", 6);
+  for (const char* name : {"a", "b"}) meet(job, name);
+  job.kill({2, 3});
+  meet(job, "a");
+  EXPECT_EQ(status_after_end(job), kResultsLost);
+}
+
+TEST(EndAfterALoss, IsCleanInASetThatShrankOnlyIfItsCallerHasSeenThat) {
+  for (const bool seen : {false, true}) {
+    Job job(R"(set = [{name = "pool", ranks = "0-2", on_failure = "shrink"}])", 3);
+    meet(job, "pool");
+    const Epoch before = job.view().epoch();
+    job.kill({3});
+    EXPECT_EQ(status_after_end(job, seen ? job.view().epoch() : before), seen ? 0 : kResultsLost);
+  }
+}
+
+TEST(EndAfterALoss, IsCleanIfItWasASpareOrLeftOrItsSetsNeverMeet) {
+  Job job(kCoupled, 7);
+  meet(job, "ocean");
+  job.kill({7});
+  EXPECT_THAT(job.ask(Leave{}, 2), IsOk());
+  job.kill({6});
+  EXPECT_EQ(status_after_end(job), 0);
+}
+
+}  // namespace
+}  // namespace pset::test
