@@ -141,11 +141,15 @@ struct Outlook {
     return std::nullopt;
   }
 
+  [[nodiscard]] MaybeAnswer at_hand() const {
+    return session.torn ? std::nullopt : std::visit(*this, open.call);
+  }
+
   // What is left to say once the attachment has been detached.
   [[nodiscard]] MaybeAnswer after_detachment() const {
     if (!can_be_in_doubt(open)) return exclusion(attachment);
     if (open.submission->outcome) {
-      if (MaybeAnswer verdict = std::visit(*this, open.call)) return verdict;
+      if (MaybeAnswer verdict = at_hand()) return verdict;
     }
     return open.submission->exposures > 0
                ? refusal(PSET_UNKNOWN, "the process was detached; its request may yet take effect")
@@ -241,7 +245,7 @@ bool is_left_in_doubt(const Session& session, const OpenCall& open) {
 std::optional<Answer> judge(const Session& session, const OpenCall& open, Time now) {
   if (open.immediate) return open.immediate;
   if (open.attachment->state == State::kClosed) return Outlook{session, open}.after_detachment();
-  if (MaybeAnswer verdict = std::visit(Outlook{session, open}, open.call)) {
+  if (MaybeAnswer verdict = Outlook{session, open}.at_hand()) {
     return withhold(open, std::move(*verdict), now);
   }
   if (session.closed) {

@@ -43,7 +43,9 @@ pset_state pset_check(pset_process* process, const pset_set* set) {
   if (process->link->is_still_unchanged(*process->member, set->current_at))
     return PSET_STATE_UNCHANGED;
   return guarded_or(PSET_STATE_OUT_OF_TOUCH, [&] {
-    return process->link->check(*process->member, set->set->id, set->current_at, true);
+    // Another thread may detach the process while this one waits.
+    const auto [link, member] = *process;
+    return link->check(*member, set->set->id, set->current_at, true);
   });
 }
 

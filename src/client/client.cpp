@@ -143,7 +143,18 @@ void Client::learn(const News& news) {
   while (const std::optional<News> kept = early_.take_after(session_.replica.index())) apply(*kept);
 }
 
+// Half an entry can be neither undone nor applied again.
 void Client::apply(const News& news) {
+  if (session_.torn) return;
+  try {
+    apply_changes(news);
+  } catch (const std::bad_alloc&) {
+    session_.torn = stirred_ = true;
+    shut({PSET_SYSTEM_ERROR, "out of memory"});  // short enough to need none
+  }
+}
+
+void Client::apply_changes(const News& news) {
   session_.replica.skip_through(news.index.previous());
   const auto changes = split_batch(news.batch);
   if (!changes) return shut({PSET_SYSTEM_ERROR, changes.error().message});

@@ -94,6 +94,7 @@ class Client {
   void take_attach_id(RequestId id);
   void farewell(Farewell farewell);
   void part();
+  void apply_changes(const News& news);
   void apply(const Change& change);
   void admit(const Attached& attached);
   void depart(const Departed& departed);

@@ -29,6 +29,7 @@ DaemonLink::DaemonLink(std::filesystem::path directory, uint64_t seed, int keepe
 DaemonLink::~DaemonLink() {
   leave_bells();
   wakers_.forget_bells();
+  ring_bell(keeper_bell_);  // its thread ends with the last link
 }
 
 Result<> DaemonLink::open_successor(const std::shared_ptr<DaemonLink>& successor) {
@@ -197,6 +198,7 @@ pset_state DaemonLink::check(Member& member, const SetName& set, std::atomic<uin
 bool DaemonLink::is_waking(Time now, const Member& member, const SetName& set) {
   const Session& session = client_.session();
   if (session.closed || now < session.in_touch_until) return false;
+  if (member.attachment->state == Attachment::State::kClosed) return false;
   const pset_state state = client_.check(*member.attachment, set);
   return state != PSET_STATE_CHANGED && state != PSET_STATE_EVICTED &&
          now < woke_at_ + longest_waking();
@@ -221,6 +223,7 @@ LeaseReading DaemonLink::read_lease() {
 
 MemberRun DaemonLink::describe_run(ProcessId process) {
   const Lock lock(mutex_);
+  if (const auto found = from_log_.find(process); found != from_log_.end()) return {found->second};
   return board_ ? board_->describe_run(process) : MemberRun();
 }
 

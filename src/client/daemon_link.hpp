@@ -12,6 +12,7 @@
 
 #include "client/client.hpp"
 #include "client/endpoint.hpp"
+#include "client/last_entries.hpp"
 #include "client/wakers.hpp"
 #include "local/board.hpp"
 #include "local/job_note.hpp"
@@ -140,6 +141,7 @@ class DaemonLink {
   void leave_bells();
   void take_noted_end(Time now, int32_t status);
   void watch_for_second_job(Time now);
+  void doubt_silent_daemon(Time now);
   void show_life(Time now);
   void notice_sleep(Time now);
   [[nodiscard]] Duration beat_interval() const;
@@ -160,6 +162,7 @@ class DaemonLink {
   Tether tether_;                     // only the keeper changes it
   std::optional<Endpoint> endpoint_;  // only the keeper makes and ends it
   std::optional<BoardReader> board_;  // outlives its daemon, so that pset_describe still works
+  MemberInfos from_log_;              // those who came after the board's daemon had gone
   std::set<Member*> manual_;          // those with a manual heartbeat
   Poller* following_ = nullptr;       // the keeper's, while it hears the daemon's bells
   uint64_t changes_ = 0;              // of the client, by which a call may have finished
@@ -171,6 +174,7 @@ class DaemonLink {
   Time connect_at_;
   Time successor_due_ = kNever;  // see take_noted_end()
   Time doubted_until_ = kNever;  // see watch_for_second_job()
+  Time welcome_due_ = kNever;    // see doubt_silent_daemon()
   Duration connect_gap_{};
 };
 

@@ -28,10 +28,11 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
   const bool lost = signalled && endpoint_ && endpoint_->greeted() && endpoint_->hung_up();
   take_in(now);
   watch_for_second_job(now);
+  doubt_silent_daemon(now);
   if (const std::optional<int32_t> status = lost && serving_ ? board_->end() : std::nullopt) {
     client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, board_->applied()});
   }
-  if (lost && client_.is_parting()) read_last_entries(directory_, client_);
+  if (lost && client_.is_parting()) read_last_entries(directory_, client_, from_log_);
   if (lost) disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
   if (client_.session().closed) {
     if (endpoint_) disconnect(now, poller, {});
@@ -66,7 +67,7 @@ void DaemonLink::connect(Time now, Poller& poller) {
   if (!status) return;
   if (!newcomer) {
     // It has slept through a daemon's life, and so has missed at least the entry with the end.
-    read_last_entries(directory_, client_);
+    read_last_entries(directory_, client_, from_log_);
     const Index missed = client_.session().replica.index().next();
     client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, missed});
     return wakers_.nudge();
@@ -119,9 +120,20 @@ void DaemonLink::leave_bells() {
 // the two jobs apart, that shows only when its own daemon is refused.
 void DaemonLink::watch_for_second_job(Time now) {
   if (intent_ != Intent::kJoin || !endpoint_ || doubted_until_ == Time()) return;
+  // A daemon that was started after this one had gone with the job's end leaves a mark too.
+  if (endpoint_->greeted() && endpoint_->hung_up()) return;
   doubted_until_ = now < doubted_until_ ? std::min(doubted_until_, now + kHandoverTime) : Time();
   if (const Result<> ours = check_uncontested(directory_, claim_); !ours) {
     fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
+  }
+}
+
+// A daemon that has no log can't tell whose process this is, and its job may never begin.
+void DaemonLink::doubt_silent_daemon(Time now) {
+  if (now < welcome_due_ || client_.session().stage != Session::Stage::kGreeting) return;
+  welcome_due_ = kNever;
+  if (const Result<> ours = check_job(directory_, claim_, Intent::kLook); !ours) {
+    client_.receive(now, Farewell{PSET_UNREACHABLE, ours.error().message});
   }
 }
 
@@ -137,6 +149,7 @@ void DaemonLink::greet(Time now, Poller& poller) {
     return disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
   }
   connect_gap_ = {};
+  if (job() != JobId()) welcome_due_ = now + kHandoverTime;
   tether_.fasten(directory_);
   client_.connected(tether_.id(), read_boot_id());
 }

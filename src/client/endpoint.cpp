@@ -12,8 +12,8 @@ Result<> Endpoint::take_greeting() {
   if (!greeting) return tl::unexpected(greeting.error());
   if (!*greeting) return {};
   files_ = std::move(**greeting);
-  const Descriptor file = std::move(files_.mailbox);
-  return Mailbox::open(file.get(), Mailbox::Side::kProcess).map([&](Mailbox&& mailbox) {
+  // The mailbox's file stays open, so that a lost connection frees all that the next one needs.
+  return Mailbox::open(files_.mailbox.get(), Mailbox::Side::kProcess).map([&](Mailbox&& mailbox) {
     mailbox_.emplace(std::move(mailbox));
   });
 }

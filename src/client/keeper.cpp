@@ -26,6 +26,7 @@ struct Keeper {
   std::vector<Kept> links;
   std::vector<std::shared_ptr<DaemonLink>>
       disowned;                 // their locks may be held, so they are never freed
+  bool running = false;         // its thread
   Keeper* inherited = nullptr;  // from before a fork
 };
 
@@ -35,9 +36,12 @@ std::mutex keeper_mutex;
 Keeper* keeper = nullptr;
 Keeper* inherited_keeper = nullptr;
 
-Time tend_links(Keeper& self, const std::vector<const void*>& signalled) {
+// Nothing if no link is left. The thread then ends, since a process lives until its last one does.
+std::optional<Time> tend_links(Keeper& self, const std::vector<const void*>& signalled) {
   const std::lock_guard lock(keeper_mutex);
   std::erase_if(self.links, [](const Keeper::Kept& kept) { return kept.link.expired(); });
+  self.running = !self.links.empty();
+  if (!self.running) return std::nullopt;
   Time next = kNever;
   for (const Keeper::Kept& kept : self.links) {
     if (const std::shared_ptr<DaemonLink> link = kept.link.lock()) {
@@ -47,17 +51,17 @@ Time tend_links(Keeper& self, const std::vector<const void*>& signalled) {
   return next;
 }
 
-[[noreturn]] void* keep(void* argument) {
+void* keep(void* argument) {
   Keeper& self = *static_cast<Keeper*>(argument);
   ::pthread_setname_np(::pthread_self(), "pset");
-  Time next;
-  for (;;) {
+  for (std::optional next = Time(); next;) {
     try {
-      next = tend_links(self, self.poller.wait(next));
+      next = tend_links(self, self.poller.wait(*next));
     } catch (const std::exception&) {
       next = read_clock() + std::chrono::milliseconds(100);  // out of memory, for now
     }
   }
+  return nullptr;
 }
 
 void leave_parent() {
@@ -120,19 +124,20 @@ Result<> start_thread(Keeper& self) {
   pthread_t thread{};
   errno = ::pthread_create(&thread, &attributes, keep, &self);
   Result<> started = errno == 0 ? Result<>() : fail_errno("start the library's thread");
+  self.running = started.has_value();
   if (started) make_way_for(thread);
   ::pthread_attr_destroy(&attributes);
   return started;
 }
 
-Result<> start_keeper() {
+Result<> make_keeper() {
   Result<Poller> poller = Poller::create();
   if (!poller) return tl::unexpected(poller.error());
   Result<Descriptor> bell = create_bell();
   if (!bell) return tl::unexpected(bell.error());
   if (auto added = poller->add(bell->get()); !added) return added;
-  auto fresh = std::make_unique<Keeper>(Keeper{std::move(*poller), std::move(*bell)});
-  return start_thread(*fresh).map([&] { keeper = fresh.release(); });
+  keeper = new Keeper{std::move(*poller), std::move(*bell)};
+  return {};
 }
 
 Result<std::shared_ptr<DaemonLink>> add_link(const std::filesystem::path& directory,
@@ -155,10 +160,15 @@ Result<std::shared_ptr<DaemonLink>> link_to(const std::filesystem::path& directo
   if (fork_error != 0) return fail(PSET_SYSTEM_ERROR, "cannot register a handler for fork");
 
   // The program may change its working directory before the link has to reconnect.
-  const std::filesystem::path path = (std::filesystem::absolute(directory) / "").lexically_normal();
+  std::filesystem::path path = std::filesystem::absolute(directory) / "";
+  // After a symbolic link, ".." does not undo the step before it.
+  if (std::find(path.begin(), path.end(), "..") == path.end()) path = path.lexically_normal();
   const std::lock_guard lock(keeper_mutex);
   if (!keeper) {
-    if (auto started = start_keeper(); !started) return tl::unexpected(started.error());
+    if (auto made = make_keeper(); !made) return tl::unexpected(made.error());
+  }
+  if (!keeper->running) {
+    if (auto started = start_thread(*keeper); !started) return tl::unexpected(started.error());
   }
   std::shared_ptr<DaemonLink> earlier;
   for (const Keeper::Kept& kept : keeper->links) {

@@ -8,8 +8,12 @@
 
 namespace pset {
 
+using MemberInfos = std::map<ProcessId, pset_member_info>;
+
 // Gives the client the committed entries that it lacks, as far as the log in `directory` can be
 // read. It gives none unless that log is the one that the client has followed.
-void read_last_entries(const std::filesystem::path& directory, Client& client);
+// Adds the processes that attach in those entries to `attached`.
+void read_last_entries(const std::filesystem::path& directory, Client& client,
+                       MemberInfos& attached);
 
 }  // namespace pset

@@ -19,6 +19,7 @@ struct Session {
   std::string trouble = "the daemon has not been reached yet";  // while disconnected
   std::optional<Answer> closed;                                 // why nothing will ever come again
 
+  bool torn = false;  // it was closed amid an entry, so the replica is no view of the job
   bool ended_by_program = false;  // as in the End
   JobId job;
   std::vector<std::string> layout_names;

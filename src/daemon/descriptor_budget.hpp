@@ -29,40 +29,39 @@ struct DescriptorBudget {
   }
 };
 
-// Who has those connections. `live` counts the processes that the job has on this node. Each that
-// has not been here yet keeps a place, since it will come back to a restarted daemon.
+// Who has those connections. `absent` counts this node's live processes that have none. Each
+// keeps a place, since it will come back to a restarted daemon.
 class ConnectionQuota {
  public:
   // These two are false if the connection must be turned away.
-  bool greet(ConnectionId id, bool returning, size_t live, const DescriptorBudget& budget) {
-    if (!returning && greeted_.size() + kept(live, budget) + 1 >= budget.connections) return false;
+  bool greet(ConnectionId id, bool returning, size_t absent, const DescriptorBudget& budget) {
+    if (!returning && greeted_.size() + kept(absent, budget) + 1 >= budget.connections)
+      return false;
     greeted_.insert(id);
     return true;
   }
-  bool attach(ConnectionId id, size_t live, const DescriptorBudget& budget) {
-    const bool full = members_.size() + kept(live, budget) >= budget.members;
+  bool attach(ConnectionId id, size_t absent, const DescriptorBudget& budget) {
+    const bool full = members_.size() + kept(absent, budget) >= budget.members;
     if (full && !members_.contains(id)) return false;
     claim(id);
     return true;
   }
   void claim(ConnectionId id) {
-    ++processes_seen_;
     if (greeted_.contains(id)) members_.insert(id);
   }
+  [[nodiscard]] bool has_member(ConnectionId id) const { return members_.contains(id); }
   void closed(ConnectionId id) {
     greeted_.erase(id);
     members_.erase(id);
   }
 
  private:
-  [[nodiscard]] size_t kept(size_t live, const DescriptorBudget& budget) const {
-    return std::min(live - std::min(live, processes_seen_),
-                    budget.members - std::min(budget.members, members_.size()));
+  [[nodiscard]] size_t kept(size_t absent, const DescriptorBudget& budget) const {
+    return std::min(absent, budget.members - std::min(budget.members, members_.size()));
   }
 
   std::set<ConnectionId> greeted_;
   std::set<ConnectionId> members_;
-  size_t processes_seen_ = 0;
 };
 
 }  // namespace pset

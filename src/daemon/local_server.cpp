@@ -153,8 +153,11 @@ class LocalServer::Server {
     const auto seat = node_.self();
     const size_t live = seat ? node_.directory().processes().live_count_on(*seat) : 0;
     const DescriptorBudget budget = DescriptorBudget::current();
-    return hello ? quota_.greet(id, hello->job != JobId(), live, budget)
-                 : quota_.attach(id, live, budget);
+    // Counting them walks all of the node's processes.
+    const bool roomy = quota_.has_member(id) || live + connections_.size() < budget.members;
+    const size_t absent = roomy ? 0 : desk_.unclaimed();
+    return hello ? quota_.greet(id, hello->job != JobId(), absent, budget)
+                 : quota_.attach(id, absent, budget);
   }
 
   // True if any entry may matter to a process.

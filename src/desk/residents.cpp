@@ -174,6 +174,12 @@ Time Residents::deadline() const {
   return counting && last_flush_ != kNever ? last_flush_ + longest_step() : kNever;
 }
 
+size_t Residents::unclaimed() const {
+  return std::ranges::count_if(live_, [&](ProcessId process) {
+    return owns(ConnectionId(), process) && !reports_.contains(process);
+  });
+}
+
 bool Residents::awaits_any() const {
   return std::ranges::any_of(residents_, [&](const auto& item) {
     return item.second.owner == ConnectionId() && !reports_.contains(item.first);

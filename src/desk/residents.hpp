@@ -65,6 +65,7 @@ class Residents {
   [[nodiscard]] Time deadline() const;
   // Whether some live process has yet to come back to this daemon, and is not known to be dead.
   [[nodiscard]] bool awaits_any() const;
+  [[nodiscard]] size_t unclaimed() const;
   // As the directory has them.
   [[nodiscard]] const std::set<ProcessId>& live() const { return live_; }
   // The last entry that a process had read, if it came as a spare and this daemon saw it die.

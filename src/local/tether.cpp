@@ -63,7 +63,12 @@ void Tether::fasten(const std::filesystem::path& directory) {
   const std::optional<uint64_t> identity = identity_of(file);
   if (!identity || files_.contains(*identity)) return;
   const struct flock lock = lock_on(id_, F_RDLCK);
-  if (::fcntl(file.get(), F_OFD_SETLK, &lock) == 0) files_.emplace(*identity, std::move(file));
+  if (::fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return;
+  std::erase_if(files_, [](const auto& earlier) {
+    struct stat status {};
+    return ::fstat(earlier.second.get(), &status) == 0 && status.st_nlink == 0;
+  });
+  files_.emplace(*identity, std::move(file));
 }
 
 Result<TetherBook> TetherBook::open(const std::filesystem::path& directory) {

@@ -24,7 +24,7 @@ class Tether {
 
   [[nodiscard]] TetherId id() const { return id_; }
   // Call it for each new daemon, which may have a new file or none yet. Locks on earlier files
-  // stay, since one of those may be put back.
+  // stay while those have names, since one may be put back.
   void fasten(const std::filesystem::path& directory);
   // After a fork: lets go of the parent's locks without ending them.
   void disown() { files_.clear(); }

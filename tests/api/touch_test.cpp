@@ -74,7 +74,8 @@ TEST_F(Touch, AProgramThatSitsOutAnOutageCanMeetOnTheSameVersion) {
   std::vector<Request> requests;
   for (size_t rank = 0; rank < 4; ++rank) requests.push_back(ranks[rank].meet_start(met[rank].set));
   EXPECT_EQ(finish(requests)[0].meeting, 2U);
-  EXPECT_EQ(rebuild("coupled", 4)[0].set.version(), 1U);
+  EXPECT_EQ(ranks[1].check(met[1].set), PSET_STATE_UNCHANGED);
+  for (int again = 0; again < 2; ++again) EXPECT_EQ(rebuild("coupled", 4)[0].set.version(), 2U);
 }
 
 TEST_F(Touch, OutagesWithinTheRideThroughAreNotReported) {

@@ -255,6 +255,26 @@ except pset.Error as error:
 """
 
 
+def test_a_sleepers_meeting_is_unknown_once_another_jobs_daemon_has_the_directory(make_cluster):
+    site = make_cluster()
+    first = Job(site, [1], PSET_JOB="first").begin()
+    first.pset(1, "hold")
+    first.start_rank(1, 1, [sys.executable, "-c",
+                            "import pset, time; me = pset.attach(); me.publish(pset.Change()"
+                            ".create('pair', [me.id])); time.sleep(600)"])
+    eventually(lambda: first.pset(1, "get", "pair").returncode == 0)
+    joined = "me.publish(pset.Change().add(me.latest()['pair'], [me.id]))['pair']"
+    sleeper = first.start_rank(
+        1, 0, [sys.executable, "-c", MEETER.replace('me.rebuild("pair").set', joined)],
+        stdout=subprocess.PIPE)
+    os.waitpid(sleeper.pid, os.WUNTRACED)
+    first.kill(1)
+    shutil.rmtree(first.dir(1))
+    Job(site, [1], PSET_JOB="second").start(1)
+    sleeper.send_signal(signal.SIGCONT)
+    assert sleeper.communicate(timeout=PATIENCE_S)[0].startswith("OutcomeUnknown")
+
+
 def overfill_bequest(cluster):
     names = [f"{number:041}" for number in range(4000)]
     for _ in range(120):

@@ -86,7 +86,7 @@ void Actor::look_for_change() {
 }
 
 void Actor::rebuild(Version newer_than) {
-  must_rebuild_ = false;
+  stopped_ |= std::exchange(must_rebuild_, false);
   attend(RebuildCall{kCoupled, draw_value(), newer_than});
 }
 
@@ -120,7 +120,7 @@ void Actor::attend_again(Call meeting) {
   auto* meet = std::get_if<MeetCall>(&meeting);
   if (meet) meet->value = draw_value();
   if (meet && process_.program().awake() && process_.check(held_) == PSET_STATE_OUT_OF_TOUCH) {
-    stopped_ = must_rebuild_ = true;
+    must_rebuild_ = true;
     if (random_.chance(0.5)) return rebuild(Version());
   }
   attend(meeting);

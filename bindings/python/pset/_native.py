@@ -37,7 +37,7 @@ _library = ctypes.CDLL(_path)
 # For calls that never wait. Giving up the interpreter lock would cost more than they do, and far
 # more when another thread is busy: it comes back only after that thread's turn.
 _locked_library = ctypes.PyDLL(_path)
-_MAY_WAIT = re.compile(r".*_start|test|cancel|detach|describe|offer|keep|world.*")
+_MAY_WAIT = re.compile(r".*_start|check|test|cancel|detach|describe|offer|keep|world.*")
 _handle = c_void_p
 _out = POINTER(c_void_p)
 _result = POINTER(Result)

@@ -6,12 +6,10 @@ import os
 import select
 import weakref
 from ctypes import c_void_p
-from operator import methodcaller
 from typing import Any, Callable, NamedTuple, TypeVar
 
 from . import _native, request
-from ._bell import Bell
-from ._handle import Closable, finalizer
+from ._handle import Closable
 from .change import Change
 from .errors import Ended, Evicted, require
 from .request import Meeting, Outcome, Request, Update
@@ -21,6 +19,8 @@ T = TypeVar("T")
 
 # Another thread may clear the shared descriptor between our test and our poll.
 _LONGEST_POLL_MS = 50
+# The descriptors that a program may be polling. Only it clears them.
+_given_out: set[int] = set()
 
 
 class Role(enum.Enum):
@@ -58,9 +58,8 @@ class Process(Closable):
     def __init__(self, pointer: int | None) -> None:
         super().__init__(pointer)
         self._requests: set[weakref.ref[Request[Any]]] = set()  # a WeakSet has a Python finalizer
-        self._bells: list[Bell] = []  # one, once it has been given out
-        # The bell goes before libpset's descriptor does, and its number is another's.
-        self._release = finalizer(map(methodcaller("__call__"), [self._bells.clear, self._release]))
+        self._gave_out = False
+        self._unseen: list[Request[Meeting]] = []  # meetings that held in interrupted calls
 
     def __enter__(self) -> "Process":
         return self
@@ -101,13 +100,13 @@ class Process(Closable):
     def fileno(self) -> int:
         """Readable when a request may be done or a view may have come. Then call acknowledge()."""
         descriptor = _native.descriptor(self._open())
-        if not self._bells:
-            self._bells.append(Bell.shared(descriptor))
-        return self._bells[0].fileno()
+        if not self._gave_out:
+            _given_out.add(descriptor)
+            self._gave_out = True
+            self.wait_start(timeout=0).close()  # rings it, for news that a blocking call has cleared
+        return descriptor
 
     def acknowledge(self) -> None:
-        if bell := Bell.of(_native.descriptor(self._open())):
-            bell.clear()
         _native.acknowledge(self._open())
 
     def leave(self, *, timeout: float | None = None) -> None:
@@ -141,12 +140,12 @@ class Process(Closable):
     def meet(self, current: Set, value: int | None = None, *,
              timeout: float | None = None) -> Meeting:
         """Waits for every member. Either all get the same Meeting, or all get Superseded."""
-        return _finish(self.meet_start(current, value, timeout=timeout))
+        return self._attend(self.meet_start(current, value, timeout=timeout))
 
     def rebuild(self, name: str, value: int | None = None, *, newer_than: int = 0,
                 timeout: float | None = None) -> Meeting:
         """Meets on the newest version until a meeting holds. Spares wait here."""
-        return _finish(self.rebuild_start(name, value, newer_than=newer_than, timeout=timeout))
+        return self._attend(self.rebuild_start(name, value, newer_than=newer_than, timeout=timeout))
 
     def offer(self, name: str) -> None:
         """Counts as having come, with no value, to the first meeting on every version of `name`."""
@@ -189,13 +188,17 @@ class Process(Closable):
 
     def meet_start(self, current: Set, value: int | None = None, *,
                    timeout: float | None = None) -> Request[Meeting]:
-        return self._start(_native.meet_start, request.take_meeting, timeout,
-                           Set._pointer_of(current), _native.value(value))
+        pointer = Set._pointer_of(current)
+        unseen = self._unseen and self._take_unseen(current.name, current.version.__eq__)
+        return unseen or self._start(_native.meet_start, request.take_meeting, timeout, pointer,
+                                     _native.value(value))
 
     def rebuild_start(self, name: str, value: int | None = None, *, newer_than: int = 0,
                       timeout: float | None = None) -> Request[Meeting]:
-        return self._start(_native.rebuild_start, request.take_meeting, timeout, _native.text(name),
-                           _native.value(value), _native.unsigned(newer_than, 64))
+        unseen = self._take_unseen(name, lambda version: version > newer_than)
+        return unseen or self._start(_native.rebuild_start, request.take_meeting, timeout,
+                                     _native.text(name), _native.value(value),
+                                     _native.unsigned(newer_than, 64))
 
     def commit_start(self, name: str, version: int, value: int, *,
                      timeout: float | None = None) -> Request[None]:
@@ -205,6 +208,23 @@ class Process(Closable):
     def publish_start(self, change: Change, *, timeout: float | None = None) -> Request[View]:
         return self._start(_native.publish_start, request.take_view, timeout,
                            Change._pointer_of(change))
+
+    def _attend(self, started: Request[Meeting]) -> Meeting:
+        """A signal's handler may raise after libpset has given the outcome, which it does once."""
+        try:
+            return _finish(started)
+        except BaseException:
+            if started._statuses[0] == 0:
+                self._unseen.append(started)
+            raise
+
+    def _take_unseen(self, name: str, fits: Callable[[int], bool]) -> Request[Meeting] | None:
+        for started in self._unseen:
+            if (met := started.result().set).name == name:
+                wanted = fits(met.version) and self.id in met
+                self._unseen.remove(started)
+                return started if wanted else None
+        return None
 
     def _start(self, function: _native.Int, take: Callable[[Outcome], T],
                timeout: float | None, *arguments: object) -> Request[T]:
@@ -217,19 +237,23 @@ class Process(Closable):
         self._requests.add(weakref.ref(started, self._requests.discard))
         return started
 
-    def _sleep(self) -> None:
-        """One turn of a blocking call. As in C, that is a sign of life, and takes no wake-up from
-        the program."""
-        self.heartbeat()
+    def _sleep_until(self, done: Callable[[], bool]) -> None:
+        """As in C, a blocking call is a sign of life, and takes no wake-up from the program."""
         descriptor = _native.descriptor(self._open())
-        poller = select.poll()
-        poller.register(descriptor, select.POLLIN)
-        poller.poll(_LONGEST_POLL_MS)
-        try:
-            _native.acknowledge(self._open())
-        finally:
-            if bell := Bell.of(descriptor):
-                bell.ring()
+        while descriptor not in _given_out:
+            if done():
+                return
+            self.heartbeat()
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            poller.poll(_LONGEST_POLL_MS)
+            if descriptor not in _given_out:
+                _native.acknowledge(self._open())
+        with select.epoll() as edges:
+            edges.register(descriptor, select.EPOLLIN | select.EPOLLET)
+            while not done():
+                self.heartbeat()
+                edges.poll(_LONGEST_POLL_MS / 1000, 1)
 
 
 def _is_success(code: object) -> bool:

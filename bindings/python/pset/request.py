@@ -107,8 +107,8 @@ class Request(Closable, Generic[T]):
 
     def result(self) -> T:
         """Waits for the outcome. Unlike a wait inside libpset, this one yields to Ctrl-C."""
-        while not self.done():
-            self._process._sleep()
+        if not self.done():
+            self._process._sleep_until(self.done)
         if self._error:
             raise self._error
         return self._value

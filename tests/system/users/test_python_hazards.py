@@ -42,6 +42,45 @@ for count in range(400):
     assert request.result().value == count
 """
 
+# A handler raises as soon as libpset has given a meeting's outcome.
+LOST_OUTCOME = """
+import pset
+me = pset.attach(rank=0)
+ocean = me.publish(pset.Change().create("ocean", [me.id]))["ocean"]
+done = pset.Request.done
+
+def interrupted(request):
+    if done(request):
+        pset.Request.done = done
+        raise KeyboardInterrupt
+
+for number, repeat in enumerate([lambda: me.meet(ocean, 9), lambda: me.rebuild("ocean", 9)], 1):
+    pset.Request.done = interrupted
+    try:
+        me.meet(ocean, 5)
+    except KeyboardInterrupt:
+        print(repeat()[2:] == (5, number))
+print(me.meet(ocean).number == 3)
+"""
+
+# Each child gives its process to an event loop's epoll.
+CROWD = """
+import os, pset, select, sys
+(heard, told), (dismissed, dismiss) = os.pipe(), os.pipe()
+for rank in range(%d):
+    if os.fork() == 0:
+        os.close(dismiss)
+        try:
+            me, loop = pset.attach(role=pset.Role.OBSERVER), select.epoll()
+            loop.register(me)
+        except Exception as error:
+            print(repr(error), flush=True)
+        os.write(told, b".")
+        os.read(dismissed, 1)
+        os._exit(0)
+    os.read(heard, 1)
+"""
+
 FINALIZED = """
 import gc, pset
 
@@ -72,6 +111,17 @@ def run_script(daemon, script):
 def test_a_call_may_be_interrupted_anywhere(daemon):
     done = run_script(daemon, INTERRUPTED)
     assert (done.returncode, done.stderr) == (0, "")  # Python prints what a finalizer swallows
+
+
+def test_an_interrupted_meetings_outcome_goes_to_the_next_call(daemon):
+    assert run_script(daemon, LOST_OUTCOME).stdout.split() == 3 * ["True"]
+
+
+@pytest.mark.parametrize("count", [128, pytest.param(504, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Linux lets 500 nested epolls watch one bell"))])
+def test_every_process_of_a_node_can_use_an_event_loop(daemon, count):
+    done = run_script(daemon, CROWD % count)
+    assert (done.returncode, done.stdout) == (0, "")
 
 
 def test_a_finalizer_that_comes_after_a_handles_own_is_refused(daemon):

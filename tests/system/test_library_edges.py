@@ -1,0 +1,215 @@
+"""libpset where its process or its node is in an unusual state."""
+
+import contextlib
+import os
+import resource
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from harness import BIN, PATIENCE_S, ROOT, eventually, is_running
+
+import pset
+
+ONE = '[[set]]\nname = "world"\nranks = "0"\n'
+PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+
+LAST_THREAD = """
+int main() {
+  pset::Process::attach().leave();
+  pset::Process::attach().leave();
+  pthread_exit(nullptr);
+}
+"""
+LATE_SPARE = """
+int main() try { pset::Process::attach(); } catch (pset::Error& error) { return error.job_status(); }
+"""
+DETACHED_IN_A_CHECK = """
+int main() {
+  pset::Process me = pset::Process::attach();
+  const pset::Result met = me.rebuild("world");
+  pset_process* raw = me.release();
+  raise(SIGSTOP);
+  std::atomic<pid_t> id = 0;
+  std::thread checker([&] { id = gettid(), pset_check(raw, met.set.get()), id = -1; });
+  for (std::string state; id != -1 && state != "S";)
+    std::ifstream("/proc/self/task/" + std::to_string(id) + "/stat") >> state >> state >> state;
+  pset_detach(raw);
+  checker.join();
+}
+"""
+CHECKER = """
+import os, pset, signal, threading, time
+me = pset.attach()
+world = me.rebuild("world").set
+os.kill(os.getpid(), signal.SIGSTOP)
+checker = threading.Thread(target=me.check, args=[world], daemon=True)
+checker.start()
+time.sleep(0.1)
+print(checker.is_alive(), flush=True)
+os._exit(0)
+"""
+ANSWERER = """
+import pset, sys
+me = pset.attach()
+for line in sys.stdin:
+    try:
+        print(eval(line), flush=True)
+    except pset.Error as error:
+        print(type(error).__name__, flush=True)
+"""
+
+
+def compiled(folder, source, *flags):
+    headers = ["pset.hpp", "atomic", "csignal", "fstream", "thread", "unistd.h"]
+    library = BIN.parent / "lib"
+    subprocess.run(["c++", *flags, "-xc++", "-", "-o", folder / "program", "-I", ROOT / "include",
+                    "-L", library, f"-Wl,-rpath,{library}", "-lpset"], check=True, text=True,
+                   input="".join(f"#include <{header}>\n" for header in headers) + source)
+    return [folder / "program"]
+
+
+def ask(answerer, expression):
+    with contextlib.suppress(BrokenPipeError):
+        os.write(answerer.stdin.fileno(), f"{expression}\n".encode())
+    return answerer.stdout.readline().strip()
+
+
+def is_served(answerer):
+    return ask(answerer, "len(me.latest())") == "1"
+
+
+def wake_without_daemon(cluster, rank):
+    """Its next check waits for the daemon, for two node timeouts."""
+    os.waitpid(rank.pid, os.WUNTRACED)
+    cluster.kill_daemon(0)
+    time.sleep(8)
+    rank.send_signal(signal.SIGCONT)
+
+
+def test_a_process_ends_with_its_own_last_thread(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    assert cluster.start_rank(0, 0, compiled(cluster.folder, LAST_THREAD)).wait(PATIENCE_S) == 0
+
+
+def test_a_cxx_attach_after_the_end_gets_the_jobs_status(make_cluster, monkeypatch):
+    cluster = make_cluster().up(1, ONE)
+    with pset.attach(cluster.node(0), rank=0) as me:
+        monkeypatch.setenv("PSET_JOB_ID", f"{me.job:016x}")
+        me.end(42)
+    assert cluster.start_rank(1, 0, compiled(cluster.folder, LATE_SPARE)).wait(PATIENCE_S) == 42
+
+
+def test_a_detach_frees_nothing_that_a_waiting_check_uses(make_cluster, monkeypatch):
+    cluster = make_cluster().up(1, ONE, "--node-timeout", "5s")
+    monkeypatch.setenv("ASAN_OPTIONS", "detect_leaks=0:max_free_fill_size=65536")
+    program = compiled(cluster.folder, DETACHED_IN_A_CHECK, "-fsanitize=address", "-no-pie")
+    rank = cluster.start_rank(0, 0, program)
+    wake_without_daemon(cluster, rank)
+    assert rank.wait(PATIENCE_S) == 0
+
+
+def test_pythons_other_threads_run_while_a_check_waits(make_cluster):
+    cluster = make_cluster().up(1, ONE, "--node-timeout", "5s")
+    rank = cluster.start_rank(0, 0, [sys.executable, "-c", CHECKER], **PIPES)
+    wake_without_daemon(cluster, rank)
+    assert rank.communicate(timeout=PATIENCE_S)[0] == "True\n"
+
+
+def test_the_directory_may_be_beside_a_links_target(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    (cluster.folder / "link").symlink_to(cluster.node(0))
+    with pset.attach(cluster.folder / "link/../node0", rank=0, timeout=PATIENCE_S) as me:
+        assert me.id == 1
+
+
+def test_a_process_at_its_file_limit_finds_a_restarted_daemon(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    rank = cluster.start_rank(0, 0, [sys.executable, "-c", ANSWERER], **PIPES)
+    eventually(lambda: is_served(rank))
+    resource.prlimit(rank.pid, resource.RLIMIT_NOFILE, (64, 64))
+    while ask(rank, "__import__('os').dup(0)") != "63":
+        pass
+    cluster.kill_daemon(0)
+    cluster.restart_daemon(0)
+    eventually(lambda: is_served(rank))
+
+
+def test_a_process_lets_go_of_a_tether_whose_file_is_gone(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    rank = cluster.start_rank(0, 0, [sys.executable, "-c", ANSWERER], **PIPES)
+    eventually(lambda: is_served(rank))
+    before = len(os.listdir(f"/proc/{rank.pid}/fd"))
+    cluster.kill_daemon(0)
+    (cluster.node(0) / "_pset.tethers").unlink()
+    cluster.restart_daemon(0)
+    eventually(lambda: is_served(rank))
+    eventually(lambda: len(os.listdir(f"/proc/{rank.pid}/fd")) <= before)
+
+
+def test_a_sleeper_can_describe_a_member_that_only_the_log_tells_of(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    cluster.json("hold")
+    rank = cluster.start_rank(0, 0, [sys.executable, "-c", ANSWERER], **PIPES)
+    eventually(lambda: is_served(rank))
+    rank.send_signal(signal.SIGSTOP)
+    os.waitpid(rank.pid, os.WUNTRACED)
+    cluster.kill_daemon(0)
+    daemon = cluster.spawn_daemon(0)
+    with pset.attach(cluster.node(0), rank=1, contact="there") as other:
+        other.publish(pset.Change().create("new", [other.id]))
+        other.end()
+    cluster.json("down")
+    eventually(lambda: not is_running(daemon.pid))
+    rank.send_signal(signal.SIGCONT)
+    eventually(lambda: ask(rank, "me.wait()") == "Ended")
+    assert ask(rank, "me.describe(me.lookup('new', 1)[0]).contact") == "there"
+
+
+@pytest.mark.parametrize("flags, parents, members", [
+    (["--on-failure", "shrink"], "world,none", []), ([], "pool,none", []),
+    (["--on-failure", "replace"], "pool,none", [0])])
+def test_a_difference_is_repaired_as_asked_or_else_as_its_first_parent(make_cluster, flags,
+                                                                       parents, members):
+    cluster = make_cluster().up(1, ONE)
+    with pset.attach(cluster.node(0), rank=0):
+        cluster.json("publish", *"--on-failure shrink create pool 1 create none none".split())
+        cluster.json("publish", *flags, "difference", "part", parents)
+    with pset.attach(cluster.node(0), role=pset.Role.OBSERVER) as observer:
+        eventually(lambda: observer.latest()["part"].version == 2)
+        assert list(observer.latest()["part"]) == members
+
+
+def test_newcomers_leave_room_for_those_who_have_yet_to_come_back(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    cluster.json("hold")
+
+    def start(rank):
+        answerer = cluster.start_rank(rank, 0, [sys.executable, "-c", ANSWERER], **PIPES)
+        return answerer if ask(answerer, "me.id") else None
+
+    members = [start(rank) for rank in range(8)]
+    for member in members:
+        member.send_signal(signal.SIGSTOP)
+        os.waitpid(member.pid, os.WUNTRACED)
+    cluster.kill_daemon(0)
+    cluster.restart_daemon(0)
+    resource.prlimit(cluster.daemon_pid(0), resource.RLIMIT_NOFILE, (96, 96))  # room for 13
+    assert sum(start(rank) is not None for rank in range(8, 16)) == 5
+    for member in members:
+        member.send_signal(signal.SIGCONT)
+    eventually(lambda: all(map(is_served, members)))
+
+
+def test_a_loss_before_the_end_counts_in_a_job_without_supervisors(make_cluster):
+    cluster = make_cluster().up(1, ONE.replace('"0"', '"0-1"'))
+    first, second = (pset.attach(cluster.node(0), rank=rank) for rank in range(2))
+    meeting = first.rebuild_start("world")
+    assert second.rebuild("world").number == meeting.result().number
+    second.close()
+    eventually(lambda: cluster.version("world") == 2)
+    first.end(0)
+    first.close()
+    eventually(lambda: cluster.pset("wait", "--patience=0").returncode == 74)
