@@ -24,6 +24,7 @@ void ProgressSigns::begin(const World& world) {
     marks_.as<ProgressMarks>()[position].nanoseconds = 0;
   // Thousands of nodes would swamp a shared file system.
   watches_file_ = !watch_.progress_file.empty() && world.is_local(0);
+  looks_.clear();
 }
 
 bool ProgressSigns::take(Time now, const Output& output) {
@@ -36,10 +37,17 @@ bool ProgressSigns::take(Time now, const Output& output) {
 }
 
 bool ProgressSigns::take_file_change(Time now) {
-  const std::optional<FileTime> time = look_.take();
-  if (!look_.is_out() && now >= next_look_) {
-    next_look_ = now + kTickInterval;
-    look_.start([file = watch_.progress_file] {
+  std::optional<FileTime> time;
+  // An answer outdates the looks that began before it.
+  for (size_t count = looks_.size(); count > 0 && !time; --count) {
+    time = looks_[count - 1].take();
+    if (time) looks_.erase(looks_.begin(), looks_.begin() + static_cast<ptrdiff_t>(count));
+  }
+  // A look at a hung mount may never return, though a new mount answers. The pause grows with the
+  // looks that are out, since each holds a thread.
+  if (now >= looked_ + kTickInterval * (1 + std::ssize(looks_) * std::ssize(looks_))) {
+    looked_ = now;
+    looks_.emplace_back().start([file = watch_.progress_file] {
       std::error_code missing;
       return std::filesystem::last_write_time(file, missing);
     });

@@ -40,8 +40,8 @@ class ProgressSigns {
   std::vector<int64_t> seen_marks_;
   uint64_t seen_bytes_ = 0;
   bool watches_file_ = false;
-  Errand<FileTime> look_;
-  Time next_look_;
+  std::vector<Errand<FileTime>> looks_;  // that are out, the oldest first
+  Time looked_;
   std::optional<FileTime> seen_file_time_;
 };
 

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 import time
 
@@ -39,6 +40,32 @@ def test_one_ranks_progress_keeps_the_world_until_it_stops(start_world, shell_ra
     assert "coupled@1 made no progress for 2s" in world.log()
     assert ("rank 5 (atmosphere/1, on node 2) stopped first" in world.log()) == ("import" in work)
     assert "1 fault" in world.cluster.pset("report", "--output", world.cluster.folder / "r").stdout
+
+
+HANGS_ONCE = r"""
+#include <fcntl.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+int stat(const char* path, struct stat* status) {
+  if (strstr(path, "beat") && unlink("hang") == 0) for (;;) pause();
+  return fstatat(AT_FDCWD, path, status, 0);
+}"""
+
+
+def test_a_look_at_the_progress_file_that_never_returns_hides_no_progress(start_world, shell_rank,
+                                                                          tmp_path):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "hang.so"],
+                   input=HANGS_ONCE, text=True, check=True)
+    world = start_world(*LIMIT, "--progress-file", "beat",
+                        script=working(shell_rank, 5, "touch beat"),
+                        env=os.environ | {"LD_PRELOAD": str(tmp_path / "hang.so")})
+    world.ranks()
+    (world.cluster.folder / "hang").touch()
+    eventually(lambda: not (world.cluster.folder / "hang").exists())
+    time.sleep(2 * OVER_THE_LIMIT_S)
+    assert restarts(world) == 0
+    world.finish()
 
 
 def test_a_program_that_always_hangs_ends_with_124_and_blames_no_node(start_world, shell_rank):
