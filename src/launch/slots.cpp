@@ -98,8 +98,11 @@ void Slots::arrive(const Ending& ending) {
 // pset_leave alone would leave a slot's rank vacant for good, and a mere exit is a crash. So each
 // first gives way to a spare, by coming back in a family that no rank needs.
 void Slots::leave() {
-  constexpr int64_t kPatienceMs = 1000;
   if (over_ || daemon_gone_) return;
+  // A node that can't be heard for the process timeout loses its slots anyway.
+  const Duration patience =
+      std::min(plan_.frozen_limit, std::max<Duration>(plan_.policy.grace, std::chrono::seconds(1)));
+  const int64_t patience_ms = std::chrono::ceil<std::chrono::milliseconds>(patience).count();
   // Idle ones first, or they would be given the others' ranks.
   std::vector<pset_process*> going;
   for (Slot& slot : slots_) {
@@ -110,7 +113,7 @@ void Slots::leave() {
   }
   for (const auto call : {pset_rejoin_start, pset_leave_start}) {
     std::vector<pset_request*> requests(going.size());
-    for (size_t at = 0; at < going.size(); ++at) call(going[at], kPatienceMs, &requests[at]);
+    for (size_t at = 0; at < going.size(); ++at) call(going[at], patience_ms, &requests[at]);
     bool done = true;
     for (pset_request* request : requests) done = pset_finish(request, nullptr) == PSET_OK && done;
     if (!done) return;

@@ -2,9 +2,11 @@
 
 import os
 import signal
+import time
 from datetime import datetime
 
 import pytest
+from harness import eventually, is_running
 
 RANK_4 = "rank 4 (atmosphere/0, on node 2)"
 
@@ -77,6 +79,23 @@ def test_a_launcher_that_is_asked_to_leave_is_no_fault(start_world):
     world = start_world("--spare-nodes", 1)
     world.ranks()
     os.kill(world.launcher_pid(1), signal.SIGTERM)
+    assert [rank["node"] for rank in world.ranks(restarts=1)] == list("003322")
+    world.finish()
+    assert report_of(world)["faults"] == [] and "crashed" not in world.cluster.pset("log").stdout
+
+
+def test_a_launcher_that_leaves_while_rounds_are_slow_is_no_fault(start_world):
+    world = start_world("--spare-nodes", 1, "--node-timeout", "30s", "--process-timeout", "60s")
+    first = world.ranks()
+    eventually(lambda: world.cluster.status()["spares"] == 2)
+    others = [world.cluster.daemon_pid(node) for node in (0, 2, 3)]
+    for daemon in others:
+        os.kill(daemon, signal.SIGSTOP)
+    os.kill(world.launcher_pid(1), signal.SIGTERM)
+    eventually(lambda: not is_running(first[2]["pid"]))
+    time.sleep(2)
+    for daemon in others:
+        os.kill(daemon, signal.SIGCONT)
     assert [rank["node"] for rank in world.ranks(restarts=1)] == list("003322")
     world.finish()
     assert report_of(world)["faults"] == [] and "crashed" not in world.cluster.pset("log").stdout
