@@ -5,12 +5,21 @@
 
 #include "base/address.hpp"
 #include "base/exec_arrays.hpp"
+#include "base/hash.hpp"
 #include "base/job_identity.hpp"
 #include "launch/pmix_messages.hpp"
 #include "launch/rank_variables.hpp"
 
 namespace pset::launch {
 namespace {
+
+// Has a digest of each setting that a launcher has given its ranks as a default. A job that a rank
+// submits inherits them, and must not take them for the user's.
+constexpr const char* kDefaultsVariable = "PSET_DEFAULTS";
+
+std::string mark_of(std::string_view setting) {
+  return fmt::format("{:08x},", static_cast<uint32_t>(hash_bytes(setting, 0)));
+}
 
 bool is_set(const char* name) { return std::getenv(name) != nullptr; }
 
@@ -22,7 +31,8 @@ std::string value_of(const char* name) {
 // Adds those of `defaults` that the user has not set.
 void add_defaults(Variables& variables, const Variables& defaults) {
   for (const auto& setting : defaults) {
-    if (!is_set(setting.first.c_str())) variables.insert(setting);
+    if (!is_set(setting.first.c_str()) && variables.insert(setting).second)
+      variables[kDefaultsVariable] += mark_of(setting.first + '=' + setting.second);
   }
 }
 
@@ -140,8 +150,10 @@ Variables libpmi_variables(const std::filesystem::path& library) {
 
 Variables clear_environment() {
   Variables exported;
+  const std::string defaults = value_of(kDefaultsVariable);
   for (const std::string& setting : with_our_environment({})) {
-    const bool stale = is_of_outer_manager(setting);
+    const bool stale =
+        is_of_outer_manager(setting) || defaults.find(mark_of(setting)) != std::string::npos;
     if (!stale && !is_only_for_ranks(setting)) continue;
     if (!stale) add_setting(exported, setting);
     unsetenv(setting.substr(0, setting.find('=')).c_str());

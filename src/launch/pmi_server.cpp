@@ -97,8 +97,13 @@ PmiServer::Answer PmiServer::serve_v1(const LocalRank& rank, std::string_view li
   if (command == "abort") return {"", RankAborted{rank.rank, status_in(field(line, "exitcode"))}};
   // From pset-preload.so. The rank goes on, but has lost messages.
   if (command == "pset_disconnected") return {"", RankAborted{rank.rank, 1, true, true}};
-  // A spawn is many lines without a command, and then this one.
-  if (line == "endcmd") return {refusal("spawn")};
+  // A spawn is many lines for each of its programs, and only the last program's are answered.
+  if (line.starts_with("totspawns=")) spawns_[rank.rank].total = field(line, "totspawns");
+  if (line.starts_with("spawnssofar=")) spawns_[rank.rank].so_far = field(line, "spawnssofar");
+  if (line == "endcmd") {
+    const Spawn& spawn = spawns_[rank.rank];
+    return {spawn.so_far == spawn.total ? refusal("spawn") : ""};
+  }
   return {command.empty() ? "" : refusal(command)};
 }
 

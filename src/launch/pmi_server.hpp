@@ -45,6 +45,11 @@ class PmiServer {
   [[nodiscard]] Replies leave_barrier();
 
  private:
+  struct Spawn {
+    std::string so_far;
+    std::string total;
+  };
+
   [[nodiscard]] Answer serve_v1(const LocalRank& rank, std::string_view line);
   [[nodiscard]] Answer serve_v2(const LocalRank& rank, const Pmi2Message& request);
   [[nodiscard]] std::optional<std::string> job_value(std::string_view key) const;
@@ -58,8 +63,9 @@ class PmiServer {
 
   const World& world_;
   std::unordered_map<std::string_view, std::string_view> values_;
-  std::deque<std::string> own_;  // holds this node's part of values_
-  std::string unshared_;         // "KEY VALUE\n" for each put since the last fence
+  std::deque<std::string> own_;       // holds this node's part of values_
+  std::string unshared_;              // "KEY VALUE\n" for each put since the last fence
+  std::map<uint32_t, Spawn> spawns_;  // by rank
   Replies in_barrier_;
   std::deque<Replies> in_fences_;
   std::map<std::string, std::string> node_values_;                        // which no fence carries

@@ -10,7 +10,8 @@ namespace {
 // Each is the start of a NAME=VALUE.
 constexpr std::array kOuterSettings{
     "PSET_CHECKPOINT=", "PSET_RANK=", "PSET_PROGRESS_MARKS=", "SLURM_TASK_PID=", "PSET_CPUS=",
-    "PSET_ROOT_ADDRESS=", "PSET_ROOT_PORT=",
+    "PSET_ROOT_ADDRESS=", "PSET_ROOT_PORT=", "PSET_IN_PLACE=", "PSET_WORLD_",
+    "PSET_VERSION=", "PSET_STAMP=", "PSET_RESTARTS=", "PSET_SETS=", "PSET_DEFAULTS=",
     // An outer --keep
     "PSET_KEEP=", "PSET_KEEP_NODE=", "PSET_KEPT=",
     // PMI, as Hydra, Slurm and Cray serve it

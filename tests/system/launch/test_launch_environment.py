@@ -72,6 +72,16 @@ def test_what_the_user_exports_reaches_every_program(start_world):
     assert [{name: one.get(name) for name in exported} for one in told] == 6 * [exported]
 
 
+@pytest.mark.parametrize("probe", OPEN_MPIS, indirect=True)
+def test_a_job_that_a_rank_submits_gets_no_defaults_of_that_ranks_launcher(start_world, probe):
+    inherited = environments(start_world(program=TELL))[0] | {"UCX_MEM_EVENTS": "n"}
+    world = start_world(program=[probe, "."], env=inherited)
+    settings = Path(f"/proc/{world.ranks()[0]['pid']}/environ").read_text()
+    assert inherited["OMPI_MCA_mca_base_param_file_prefix"] not in settings
+    assert "UCX_MEM_EVENTS=n\0" in settings
+    world.finish()
+
+
 def test_ranks_keep_the_users_limit_on_open_files(start_world):
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     world = start_world(script="ulimit -n",

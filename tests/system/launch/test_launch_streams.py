@@ -180,7 +180,8 @@ def test_a_pipe_too_long_to_compare_fails_the_job_on_another_node(make_cluster):
     assert (new.communicate(timeout=PATIENCE_S)[0], new.returncode) == ("", 1)
 
 
-@pytest.mark.parametrize("size, outcome", [(0, ("A\n", 0)), (2 << 20, ("", 1))], ids=["short", "long"])
+@pytest.mark.parametrize("size, outcome", [(0, ("A\n", 0)), (2 << 20, ("", 1))],
+                         ids=["short", "long"])
 def test_no_world_reads_an_input_file_that_was_rewritten(make_cluster, size, outcome):
     cluster = make_cluster().up(1, ONE_RANK)
     deck = cluster.folder / "deck"

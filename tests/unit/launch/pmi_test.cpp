@@ -121,6 +121,14 @@ TEST_F(PmiServerTest, RefusesWhatItLacksAtOnce) {
   EXPECT_TRUE(ask("cmd=put value").reply.starts_with("cmd=put_result rc=-1"));
 }
 
+TEST_F(PmiServerTest, RefusesASpawnOfSeveralProgramsOnce) {
+  for (const char* line : {"mcmd=spawn", "totspawns=2", "spawnssofar=1", "endcmd", "mcmd=spawn",
+                           "totspawns=2", "spawnssofar=2"}) {
+    EXPECT_EQ(ask(line).reply, "");
+  }
+  EXPECT_TRUE(ask("endcmd").reply.starts_with("cmd=spawn_result rc=-1"));
+}
+
 std::string v2(std::string_view fields) { return fmt::format("{:<6}{}", fields.size(), fields); }
 
 TEST_F(PmiServerTest, OffersLongValuesOnlyToLibrariesThatCanSendThem) {
