@@ -208,7 +208,10 @@ contains
   subroutine pset_keep(number, ierr)
     integer(int64), intent(in) :: number
     integer, intent(out), optional :: ierr
-    call report(c_keep(number), ierr)
+    integer(c_int) :: status
+    status = c_keep(number)
+    ! A skipped checkpoint is no reason to stop the program.
+    if (present(ierr) .or. status /= PSET_TIMED_OUT) call report(status, ierr)
   end subroutine
 
   subroutine pset_world(set, view, least, meeting, ierr)

@@ -129,6 +129,7 @@ contains
     integer(int64), intent(in) :: step
     call save_checkpoint(self, trim(keep_folder)//'/next', step, writer=pset_id(me))
     call pset_keep(step, ierr)
+    if (ierr == PSET_TIMED_OUT) ierr = PSET_OK  ! it is skipped, and the last one stays
     if (ierr /= PSET_OK .and. ierr /= PSET_SUPERSEDED) call give_up(pset_error_message())
   end subroutine
 

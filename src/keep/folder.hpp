@@ -22,6 +22,7 @@ struct Listing {
     // When it was last modified. A program may go by that to pick its newest restart file.
     int64_t seconds = 0;
     int64_t nanoseconds = 0;
+    uint64_t inode = 0;  // only where it was listed
     [[nodiscard]] bool valid() const;
     PSET_FIELDS(path, mode, size, seconds, nanoseconds)
   };
@@ -33,11 +34,16 @@ struct Listing {
 
 // Fails with PSET_BAD_ARGUMENT if it holds more than `limit_bytes`, anything but files and folders,
 // a hard link, or a file that is open for writing, whose end may still be in a program's buffer.
+// A file's other name in `lender` does not count as a link: see link_files().
 [[nodiscard]] Result<Listing> list_finished(const std::filesystem::path& folder,
-                                            uint64_t limit_bytes);
+                                            uint64_t limit_bytes,
+                                            const std::filesystem::path& lender = {});
 // Makes `to`, and leaves `from` empty. It moves the files one by one, so that a program whose
-// working directory is in `from` can't write among them. After a failure there is no `to`.
+// working directory is in `from` can't write among them. A failure changes nothing.
 [[nodiscard]] Result<> move_files(const Listing& listing, const std::filesystem::path& from,
+                                  const std::filesystem::path& to);
+// Makes `to`, with a hard link to each file. Moving or removing those does no harm to `from`.
+[[nodiscard]] Result<> link_files(const std::filesystem::path& from,
                                   const std::filesystem::path& to);
 
 using Sink = std::function<Result<>(std::string_view piece)>;
@@ -45,6 +51,8 @@ using Source = std::function<Result<std::string_view>()>;
 
 // Both return the checksum.
 [[nodiscard]] Result<uint64_t> read_folder(const std::filesystem::path& folder, const Sink& sink);
+// Whether its error shows that files are gone or changed. Otherwise another try may work.
+[[nodiscard]] bool is_damage(const Error& error);
 // Makes the folder. It takes every piece even if it can't write, so the sender can be told why.
 [[nodiscard]] Result<uint64_t> write_folder(const std::filesystem::path& folder,
                                             const Source& source);

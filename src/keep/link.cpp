@@ -60,8 +60,16 @@ Result<Listener> listen_on(uint32_t ip) {
   });
 }
 
-Link::Link(const Identity& self, Descriptor socket, int stop)
-    : socket_(std::move(socket)), stop_(stop), digester_(self.key), buffer_(kFirstBufferBytes) {
+Descriptor accept_from(const Descriptor& listener) {
+  return Descriptor(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+Link::Link(const Identity& self, Descriptor socket, int stop, Handshake handshake)
+    : socket_(std::move(socket)),
+      stop_(stop),
+      handshake_(std::move(handshake)),
+      digester_(self.key),
+      buffer_(kFirstBufferBytes) {
   const int on = 1;
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
 }
@@ -73,33 +81,29 @@ Result<Link> Link::dial(const Identity& self, Address peer, int stop) {
         errno != EINPROGRESS) {
       return fail_errno("connect", PSET_UNREACHABLE);
     }
-    Link link(self, std::move(socket), stop);
     std::string hello;
-    Handshake handshake = Handshake::dial(self, peer, new_nonce(), hello);
-    return link.shake_hands(std::move(handshake), hello).map([&] { return std::move(link); });
+    Link link(self, std::move(socket), stop, Handshake::dial(self, peer, new_nonce(), hello));
+    Result<bool> proven = link.write(hello).map([] { return false; });
+    while (proven == false) proven = link.greet();
+    return proven.map([&](bool /*yes*/) { return std::move(link); });
   });
 }
 
-Result<Link> Link::accept(const Identity& self, Descriptor socket, int stop) {
-  Link link(self, std::move(socket), stop);
-  return link.shake_hands(Handshake::accept(self, new_nonce()), "").map([&] {
-    return std::move(link);
-  });
+Link Link::accept(const Identity& self, Descriptor socket, int stop) {
+  return {self, std::move(socket), stop, Handshake::accept(self, new_nonce())};
 }
 
-Result<> Link::shake_hands(Handshake handshake, std::string output) {
-  while (true) {
-    const Result<std::optional<LinkKeys>> outcome = handshake.receive(unread_, output);
-    Result<> written = write(std::exchange(output, {}));
-    if (!outcome) return tl::unexpected(outcome.error());
-    if (const std::optional<LinkKeys>& keys = *outcome) {
-      peer_ = handshake.peer();
-      writer_ = FrameWriter(keys->sending);
-      reader_ = FrameReader(keys->receiving);
-      return written;
-    }
-    if (Result<> more = written.and_then([&] { return read_more(); }); !more) return more;
+Result<bool> Link::greet() {
+  if (const Result<> more = read_more(); !more) return tl::unexpected(more.error());
+  std::string output;
+  const Result<std::optional<LinkKeys>> outcome = handshake_.receive(unread_, output);
+  const Result<> written = write(output);
+  if (!outcome) return tl::unexpected(outcome.error());
+  if (const std::optional<LinkKeys>& keys = *outcome) {
+    writer_ = FrameWriter(keys->sending);
+    reader_ = FrameReader(keys->receiving);
   }
+  return written.map([&] { return outcome->has_value(); });
 }
 
 Result<> Link::send(std::string_view body) {

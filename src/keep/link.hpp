@@ -18,14 +18,22 @@ struct Listener {
 
 // On a port that the kernel picks.
 [[nodiscard]] Result<Listener> listen_on(uint32_t ip);
+// It does not block, and nor does its result. If that is empty, errno says why.
+[[nodiscard]] Descriptor accept_from(const Descriptor& listener);
 
 class Link {
  public:
   [[nodiscard]] static Result<Link> dial(const Identity& self, Address peer, int stop);
-  // `socket` must not block.
-  [[nodiscard]] static Result<Link> accept(const Identity& self, Descriptor socket, int stop);
+  // `socket` must not block. The link is of no use until greet() has returned true.
+  [[nodiscard]] static Link accept(const Identity& self, Descriptor socket, int stop);
 
-  [[nodiscard]] Address peer() const { return peer_; }
+  // Goes on with the handshake. It does not wait if descriptor() is readable.
+  [[nodiscard]] Result<bool> greet();
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
+  // 0 until a caller has sent a valid Hello.
+  [[nodiscard]] Address peer() const { return handshake_.peer(); }
+  void set_stop(int stop) { stop_ = stop; }
+
   [[nodiscard]] Result<> send(std::string_view body);
   // It is valid until the next call.
   [[nodiscard]] Result<std::string_view> receive();
@@ -35,9 +43,8 @@ class Link {
   }
 
  private:
-  Link(const Identity& self, Descriptor socket, int stop);
+  Link(const Identity& self, Descriptor socket, int stop, Handshake handshake);
 
-  [[nodiscard]] Result<> shake_hands(Handshake handshake, std::string output);
   [[nodiscard]] Result<> write(std::string_view bytes, int flags = 0);
   [[nodiscard]] Result<> read_more();
   [[nodiscard]] Result<> await(int16_t events);
@@ -45,7 +52,7 @@ class Link {
 
   Descriptor socket_;
   int stop_;
-  Address peer_;
+  Handshake handshake_;
   Digester digester_;
   FrameWriter writer_{Key()};
   FrameReader reader_{Key()};

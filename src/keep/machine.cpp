@@ -5,8 +5,30 @@
 #include "base/duration.hpp"
 
 namespace pset::keep {
+namespace {
 
 using Fate = MemoryCheckpoint::Fate;
+
+constexpr size_t kMostRunsNamed = 8;
+
+// What a node gives to the second fence.
+struct Findings {
+  Runs missing;
+  bool misfit = false;
+  PSET_FIELDS(missing, misfit)
+};
+
+std::string name_missing(std::vector<uint32_t> ranks) {
+  std::ranges::sort(ranks);
+  Runs missing = to_runs(ranks);
+  const bool many = missing.size() > kMostRunsNamed;
+  if (many) missing.resize(kMostRunsNamed);
+  return fmt::format("no live node has a sound copy for {} {}{}",
+                     ranks.size() == 1 ? "rank" : "ranks", format_ranges(missing),
+                     many ? " and more" : "");
+}
+
+}  // namespace
 
 std::string describe(const MemoryCheckpoint& checkpoint) {
   const char* deed = checkpoint.fate == Fate::kCommitted ? "committed"
@@ -16,14 +38,16 @@ std::string describe(const MemoryCheckpoint& checkpoint) {
                      checkpoint.id.number, checkpoint.why.empty() ? "" : ": ", checkpoint.why);
 }
 
-Machine::Machine(World world, Holdings holdings, Roles held_roles)
-    : world_(std::move(world)), holdings_(std::move(holdings)), held_roles_(std::move(held_roles)) {
+Machine::Machine(World world, Holdings holdings, Fits fits)
+    : world_(std::move(world)), holdings_(std::move(holdings)), fits_(std::move(fits)) {
   for (const uint32_t rank : world_.ranks) ranks_[rank];
 }
 
 std::vector<Effect> Machine::flush() {
   if (phase_ == Phase::kVerifying && unverified_ == 0) give_inventory();
-  if (phase_ == Phase::kFetching) end_fetching();
+  end_fetching();
+  if (fetcher_) fetcher_->flush(now_, effects_);
+  if (phase_ == Phase::kCopying) end_copying();
   // A root may settle a round by itself, which lets calls go on.
   for (std::optional<uint64_t> served; phase_ == Phase::kRunning && served != round_;) {
     served = round_;
@@ -37,6 +61,13 @@ std::vector<Effect> Machine::flush() {
 std::optional<Checksum> Machine::checksum_of(const Part& part) const {
   const auto held = holdings_.find(part);
   return held == holdings_.end() ? std::nullopt : held->second;
+}
+
+std::optional<int64_t> Machine::unsettled() const {
+  for (const auto& [rank, state] : ranks_) {
+    if (state.open && state.open->id != committed_) return state.open->id.number;
+  }
+  return std::nullopt;
 }
 
 template <class Doomed>
@@ -55,7 +86,10 @@ void Machine::recalled(std::optional<MemoryCheckpoint> last) {
   // No earlier world can commit any more.
   drop_if(
       [&](const Part& part) { return !last || last->fate == Fate::kLost || part.id != last->id; });
-  if (last) recalled_ = {.id = last->id, .ranks = last->ranks, .fate = last->fate};
+  if (last) {
+    recalled_ = {.id = last->id, .ranks = last->ranks, .fate = last->fate};
+    if (last->fate == Fate::kCommitted) recalled_->why = last->why;
+  }
   unverified_ = holdings_.size();
   for (const auto& [part, checksum] : holdings_) effects_.emplace_back(Verify{part});
 }
@@ -70,16 +104,11 @@ void Machine::give_inventory() {
   phase_ = Phase::kListing;
   Inventory inventory{world_.address, world_.rack, to_runs(world_.ranks), recalled_};
   for (const auto& [part, checksum] : holdings_) append(inventory.held, part.rank);
-  inventory.roles = world_.roles;
-  inventory.held_roles = held_roles_;
   effects_.emplace_back(Give{encode(inventory)});
 }
 
 void Machine::gathered(const std::vector<std::string_view>& parts) {
-  if (phase_ == Phase::kListing) return begin_fetching(parts);
-  PSET_ASSERT(phase_ == Phase::kAgreeing && committed_);
-  const auto failure = std::ranges::find_if_not(parts, &std::string_view::empty);
-  failure == parts.end() ? restore(*committed_) : give_up(std::string(*failure));
+  phase_ == Phase::kListing ? begin_fetching(parts) : agree(parts);
 }
 
 void Machine::begin_fetching(const std::vector<std::string_view>& parts) {
@@ -88,26 +117,44 @@ void Machine::begin_fetching(const std::vector<std::string_view>& parts) {
     if (Result<Inventory> node = decode<Inventory>(part)) nodes.push_back(std::move(*node));
   }
   placement_ = place(std::move(nodes), world_.ranks, world_.size);
-  held_roles_ = placement_.roles;  // parts for other roles are given up below
   if (!placement_.last) return start_ranks();
   if (!placement_.loss.empty()) return give_up(placement_.loss);
   phase_ = Phase::kFetching;
   const CheckpointId id = committed_.emplace(placement_.last->id);
-  for (auto& [rank, state] : ranks_) {
-    if (!holdings_.contains({id, rank})) state.open = {id};
-  }
+  std::vector<uint32_t> lacking = world_.ranks;
+  std::erase_if(lacking, [&](uint32_t rank) { return holdings_.contains({id, rank}); });
+  fetcher_.emplace(id, lacking, placement_);
+}
+
+void Machine::surveyed(const std::vector<Peer>& peers) {
+  if (fetcher_) fetcher_->surveyed(peers);
+}
+
+void Machine::answered(Address peer, const Result<Runs>& held) {
+  if (fetcher_) fetcher_->answered(peer, held);
 }
 
 void Machine::end_fetching() {
-  std::string failure;
-  for (const auto& [rank, state] : ranks_) {
-    if (!state.open) continue;
-    if (state.open->state != Transfer::State::kOver) return;
-    if (failure.empty()) failure = state.open->failure;
-  }
+  const std::optional<Runs> missing = fetcher_ ? fetcher_->missing() : std::nullopt;
+  if (!missing) return;
+  fetcher_.reset();
   phase_ = Phase::kAgreeing;
-  for (auto& [rank, state] : ranks_) state.open.reset();
-  effects_.emplace_back(Give{std::move(failure)});
+  const bool misfit = std::ranges::any_of(holdings_, [&](const auto& held) {
+    return ranks_.contains(held.first.rank) && !fits_(held.first);
+  });
+  effects_.emplace_back(Give{encode(Findings{*missing, misfit})});
+}
+
+void Machine::agree(const std::vector<std::string_view>& parts) {
+  PSET_ASSERT(phase_ == Phase::kAgreeing && committed_);
+  std::vector<uint32_t> missing;
+  for (const std::string_view part : parts) {
+    const Result<Findings> findings = decode<Findings>(part);
+    PSET_ASSERT(findings.has_value());
+    if (findings->misfit) return give_up("ranks of the world have changed their sets");
+    for_each_number(findings->missing, [&](uint32_t rank) { missing.push_back(rank); });
+  }
+  missing.empty() ? restore(*committed_) : give_up(name_missing(std::move(missing)));
 }
 
 // The world's first round gives every part two copies again.
@@ -122,6 +169,17 @@ void Machine::restore(CheckpointId id) {
         fmt::format("{} goes on from checkpoint {} in memory", to_string(world_.set), id.number)});
   }
   effects_.emplace_back(Committed{id});
+  phase_ = Phase::kCopying;
+}
+
+// A rank that started earlier could write into the only copy of its files.
+void Machine::end_copying() {
+  for (const auto& [rank, state] : ranks_) {
+    if (state.open && state.open->state != Transfer::State::kOver) return;
+  }
+  for (auto& [rank, state] : ranks_) {
+    if (state.open && !state.open->failure.empty()) state.repair = {state.open->id};
+  }
   start_ranks();
 }
 
@@ -188,7 +246,7 @@ void Machine::serve_call(uint32_t rank, Rank& state) {
 
 void Machine::skip(const Part& part) {
   passed_over_ = std::max(passed_over_, part.id);
-  effects_.emplace_back(Skip{part.rank});
+  effects_.emplace_back(Skip{part});
 }
 
 std::string Machine::explain_wait() const {
@@ -201,22 +259,21 @@ std::string Machine::explain_wait() const {
 }
 
 void Machine::start_transfers() {
-  size_t running = std::ranges::count_if(ranks_, [](const auto& one) {
-    return one.second.open && one.second.open->state == Transfer::State::kRunning;
-  });
-  for (auto& [rank, state] : ranks_) {
-    if (!state.open || state.open->state != Transfer::State::kWaiting || now_ < state.open->due)
-      continue;
-    if (running++ >= kStreams) return;
-    Transfer& transfer = *state.open;
-    transfer.state = Transfer::State::kRunning;
-    const Part part{transfer.id, rank};
-    if (phase_ == Phase::kFetching) {
-      const std::vector<Address>& holders = placement_.holders.at(rank);
-      effects_.emplace_back(Fetch{part, holders[(rank + transfer.attempts) % holders.size()]});
-    } else {
-      effects_.emplace_back(Copy{part, placement_.buddy, verdict_});
+  size_t running = 0;
+  std::vector<std::pair<uint32_t, Transfer*>> due;
+  for (const auto kind : {&Rank::open, &Rank::repair}) {
+    for (auto& [rank, state] : ranks_) {
+      std::optional<Transfer>& transfer = state.*kind;
+      if (!transfer) continue;
+      if (transfer->state == Transfer::State::kRunning) ++running;
+      if (transfer->state == Transfer::State::kWaiting && now_ >= transfer->due)
+        due.emplace_back(rank, &*transfer);
     }
+  }
+  for (const auto& [rank, transfer] : due) {
+    if (running++ >= kStreams) return;
+    transfer->state = Transfer::State::kRunning;
+    effects_.emplace_back(Copy{{transfer->id, rank}, placement_.buddy, verdict_});
   }
 }
 
@@ -227,18 +284,20 @@ bool Machine::wants(Version world, const Part& part) const {
 }
 
 void Machine::transferred(const Part& part, const Result<Checksum>& checksum) {
+  if (fetcher_) return fetcher_->fetched(part.rank, checksum);
+  if (auto& repair = ranks_.at(part.rank).repair; repair && repair->id == part.id)
+    return repaired(repair, checksum);
   std::optional<Transfer>& open = ranks_.at(part.rank).open;
   PSET_ASSERT(open && open->id == part.id);
   open->state = Transfer::State::kOver;
   if (checksum) {
     holdings_[part] = *checksum;
-  } else if (++open->attempts < kAttempts) {
+  } else if (part.id != committed_ && ++open->attempts < kAttempts) {
     open->state = Transfer::State::kWaiting;
-    open->due = now_ + kRetryPause;
+    open->due = now_ + retry_pause(1, kLongestRetryPause);
   } else {
     const std::string failure =
-        fmt::format("rank {}'s files could not be {}: {}", part.rank,
-                    phase_ == Phase::kFetching ? "fetched" : "copied", checksum.error().message);
+        fmt::format("rank {}'s files could not be copied: {}", part.rank, checksum.error().message);
     open->failure = failure;
     // The checkpoint has failed, so the node's other ranks need not wait out their own attempts.
     for (auto& [rank, state] : ranks_) {
@@ -246,6 +305,20 @@ void Machine::transferred(const Part& part, const Result<Checksum>& checksum) {
         state.open = {part.id, Transfer::State::kOver, failure};
     }
   }
+}
+
+void Machine::repaired(std::optional<Transfer>& repair, const Result<Checksum>& checksum) {
+  const Transfer tried = std::exchange(repair, std::nullopt).value_or(Transfer());
+  if (tried.id != committed_) return;
+  if (!checksum) {
+    repair = {.id = tried.id,
+              .attempts = tried.attempts + 1,
+              .due = now_ + retry_pause(tried.attempts + 1, kLongestRetryPause)};
+  }
+  if (std::ranges::any_of(ranks_, [](const auto& one) { return one.second.repair.has_value(); }))
+    return;
+  effects_.emplace_back(Say{fmt::format(
+      "this node's files of checkpoint {} in memory have a second copy again", tried.id.number)});
 }
 
 // ---- Rounds ----
@@ -336,6 +409,10 @@ void Machine::settle(const Message& verdict) {
   for (const Address child : placement_.children) effects_.emplace_back(Send{child, verdict});
   for (auto& [rank, state] : ranks_) {
     if (state.open && state.open->id <= verdict.id) state.open.reset();
+    if (state.repair && state.repair->id != committed_ &&
+        state.repair->state == Transfer::State::kWaiting) {
+      state.repair.reset();
+    }
   }
   ++round_;
   reports_.clear();

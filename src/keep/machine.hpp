@@ -5,6 +5,8 @@
 //   is dropped until a newer checkpoint is committed or the world has given it up.
 // - A world restores the log's last checkpoint for all of its ranks or for none. Two fences settle
 //   that: one for what each node holds, and one for whether each has fetched what it lacked.
+// - A node then copies those of its ranks' parts that its buddy lacks. The ranks start after one
+//   try, and what has failed is tried again for as long as that checkpoint is the last.
 // - Checkpoints are settled one at a time, in rounds. Each node reports its subtree's oldest
 //   unsettled checkpoint, and the root's verdict comes back down.
 // - A round that fails is followed by a roll call, which waits for no seal. It finds the highest
@@ -12,27 +14,14 @@
 //   seal the same number next.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string_view>
-#include <variant>
 #include <vector>
 
-#include "keep/placement.hpp"
+#include "keep/fetcher.hpp"
 
 namespace pset::keep {
-
-using Checksum = uint64_t;
-
-// One rank's files of one checkpoint.
-struct Part {
-  CheckpointId id;
-  uint32_t rank = 0;
-  auto operator<=>(const Part&) const = default;
-  PSET_FIELDS(id, rank)
-};
-
-// What a node has in memory. A part has no checksum until it has been read once.
-using Holdings = std::map<Part, std::optional<Checksum>>;
 
 struct World {
   SetName set;
@@ -40,81 +29,30 @@ struct World {
   std::vector<uint32_t> ranks;  // of this node, rising
   Address address;
   std::string rack;
-  Roles roles;  // of `ranks`
 };
-
-// From a child it is a report, and from the parent a verdict.
-struct Message {
-  Version world;
-  uint64_t round = 0;
-  CheckpointId id;      // in a roll call, the highest that can't be committed
-  std::string failure;  // empty if every rank has both copies
-  PSET_FIELDS(world, round, id, failure)
-};
-
-// ---- Effects. Some name the event that answers them. ----
-
-struct Give {  // to the world's next fence: gathered()
-  std::string bytes;
-};
-struct Verify {  // verified()
-  Part part;
-};
-struct Fetch {  // received() if it works, and then transferred()
-  Part part;
-  Address from;
-};
-struct Copy {  // transferred()
-  Part part;
-  std::optional<Address> to;  // without one, only read it
-  // Our last, for the receiver to learn() first: it may still hold what that frees.
-  std::optional<Message> verdict;
-};
-struct Record {  // in the log: recorded()
-  MemoryCheckpoint checkpoint;
-};
-struct Send {
-  Address to;
-  Message message;
-};
-struct Drop {
-  Part part;
-};
-struct StartRanks {
-  std::optional<CheckpointId> last;
-};
-struct Seal {  // the rank's files become this part, and its call returns
-  Part part;
-};
-struct Skip {  // they are thrown away, and its call returns
-  uint32_t rank = 0;
-};
-struct Committed {
-  CheckpointId id;
-};
-struct Say {
-  std::string text;
-};
-
-using Effect = std::variant<Give, Verify, Fetch, Copy, Record, Send, Drop, StartRanks, Seal, Skip,
-                            Committed, Say>;
 
 class Machine {
  public:
   // How long a rank waits for its last checkpoint. Until that is settled it then skips new ones.
   static constexpr Duration kPatience = std::chrono::seconds(10);
   static constexpr Duration kResendInterval = std::chrono::seconds(1);
-  static constexpr Duration kRetryPause = std::chrono::milliseconds(200);
-  static constexpr uint32_t kAttempts = 4;  // for each copy or fetch
-  static constexpr size_t kStreams = 4;     // of those at one time
+  static constexpr Duration kLongestRetryPause = std::chrono::seconds(5);
+  static constexpr uint32_t kAttempts = 4;  // for each copy of a new checkpoint
 
-  // `holdings` and `held_roles` are those of the node's last world.
-  Machine(World world, Holdings holdings, Roles held_roles = {});
+  // Whether a part that this node has was written for the role that its rank has now.
+  using Fits = std::function<bool(const Part&)>;
 
-  // The first event: what the log says, as of this world's start or later.
+  Machine(World world, Holdings holdings, Fits fits);
+  Machine(const Machine&) = delete;
+  Machine& operator=(const Machine&) = delete;
+
+  // The first event: what the log says, as of this world's start or later. A committed
+  // checkpoint with a `why` is given up for that reason.
   void recalled(std::optional<MemoryCheckpoint> last);
   void verified(const Part& part, const Result<Checksum>& checksum);
   void gathered(const std::vector<std::string_view>& parts);
+  void surveyed(const std::vector<Peer>& peers);
+  void answered(Address peer, const Result<Runs>& held);
   // Whether to take a copy from a node of that world.
   [[nodiscard]] bool wants(Version world, const Part& part) const;
   void received(const Part& part, Checksum checksum) { holdings_[part] = checksum; }
@@ -132,7 +70,8 @@ class Machine {
 
   [[nodiscard]] const World& world() const { return world_; }
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
-  [[nodiscard]] const Roles& held_roles() const { return held_roles_; }
+  // The number of a checkpoint that a rank of ours has sealed, and that is not yet settled.
+  [[nodiscard]] std::optional<int64_t> unsettled() const;
   [[nodiscard]] std::optional<Checksum> checksum_of(const Part& part) const;
 
  private:
@@ -143,9 +82,10 @@ class Machine {
     kFetching,
     kAgreeing,       // in the second
     kRecordingLoss,  // only the root
+    kCopying,        // what was restored, to the buddy
     kRunning
   };
-  // A part that is to be fetched, or copied and then settled.
+  // A part that is to be copied.
   struct Transfer {
     enum class State : uint8_t { kWaiting, kRunning, kOver };
     CheckpointId id;
@@ -161,8 +101,9 @@ class Machine {
     bool skipped = false;
   };
   struct Rank {
-    std::optional<int64_t> latest;  // that it has asked to seal
-    std::optional<Transfer> open;
+    std::optional<int64_t> latest;   // that it has asked to seal
+    std::optional<Transfer> open;    // until it is settled
+    std::optional<Transfer> repair;  // of the restored checkpoint, outside the rounds
     std::optional<Call> call;
   };
 
@@ -171,12 +112,15 @@ class Machine {
   void give_inventory();
   void begin_fetching(const std::vector<std::string_view>& parts);
   void end_fetching();
+  void agree(const std::vector<std::string_view>& parts);
   void restore(CheckpointId id);
+  void end_copying();
   void give_up(const std::string& why);
   void start_ranks();
   void serve_call(uint32_t rank, Rank& state);
   void skip(const Part& part);
   void start_transfers();
+  void repaired(std::optional<Transfer>& repair, const Result<Checksum>& checksum);
   [[nodiscard]] std::optional<Message> subtree_report() const;
   [[nodiscard]] std::optional<Message> subtree_roll_call() const;
   void report();
@@ -186,11 +130,12 @@ class Machine {
 
   World world_;
   Holdings holdings_;
-  Roles held_roles_;
+  Fits fits_;
   Phase phase_ = Phase::kRecalling;
   std::optional<MemoryCheckpoint> recalled_;
   size_t unverified_ = 0;
   Placement placement_;
+  std::optional<Fetcher> fetcher_;  // while kFetching
   std::map<uint32_t, Rank> ranks_;
   std::optional<CheckpointId> committed_;
   Duration now_{};

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "directory/request.hpp"
-#include "keep/roles.hpp"
 
 namespace pset::keep {
 
@@ -22,10 +21,8 @@ struct Inventory {
   Runs ranks;                            // that it runs, rising
   std::optional<MemoryCheckpoint> last;  // as its daemon has it
   Runs held;                             // the ranks of `last` of which it has a sound copy
-  Roles roles;                           // of `ranks`
-  Roles held_roles;                      // Placement::roles of the world that left those copies
   [[nodiscard]] bool valid() const { return !ranks.empty(); }
-  PSET_FIELDS(address, rack, ranks, last, held, roles, held_roles)
+  PSET_FIELDS(address, rack, ranks, last, held)
 };
 
 struct Placement {
@@ -38,11 +35,9 @@ struct Placement {
   std::optional<Address> buddy;
   std::set<uint32_t> guests;  // the ranks of the node whose buddy we are
 
-  // Summed over all nodes, but only the roles of ranks whose parts this node may hold. With all of
-  // them, every inventory would grow with the job.
-  Roles roles;
   std::optional<MemoryCheckpoint> last;  // to restore
-  std::string loss;                      // why it can't be
+  std::string loss;                      // why it can't be, whoever has it
+  std::set<Address> members;             // the world's nodes, if it can
   // For each of our ranks, the other nodes that have its part of `last`.
   std::map<uint32_t, std::vector<Address>> holders;
 };

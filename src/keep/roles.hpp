@@ -1,14 +1,27 @@
-// The parts that a world's ranks play in the program: their sets, and the commands that they run.
-// A checkpoint is restored only while each role of its world has the same ranks.
+// The part that a rank plays in the program: the command that it runs, and its place in each set.
+// Kept files carry the role of the rank that sealed them, and go only to a rank that still has it.
 #pragma once
 
-#include <cstdint>
 #include <map>
+#include <vector>
+
+#include "directory/view.hpp"
 
 namespace pset::keep {
 
-// For a digest of each role's name, the sum of a digest of each of its ranks. A sum is the same
-// however the ranks are spread over nodes.
-using Roles = std::map<uint64_t, uint64_t>;
+// Sets go by a digest of their names.
+struct Role {
+  uint32_t program = 0;
+  std::map<uint64_t, uint32_t> places;
+  std::vector<uint64_t> sets;  // all that exist, sorted
+  bool operator==(const Role&) const = default;
+  PSET_FIELDS(program, places, sets)
+};
+
+[[nodiscard]] Role role_in(const View& view, ProcessId process, uint32_t program);
+
+// Whether files of the first role fit the second. Sets may have been made or deleted, unless the
+// rank was in one that has gone and is in one that is new.
+[[nodiscard]] bool fits(const Role& then, const Role& now);
 
 }  // namespace pset::keep

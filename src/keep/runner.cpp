@@ -2,13 +2,11 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/socket.h>
 
 #include <array>
 
 #include "base/address.hpp"
-#include "base/overloaded.hpp"
-#include "local/admin.hpp"
+#include "base/lists.hpp"
 #include "local/keep_folders.hpp"
 #include "local/seal.hpp"
 #include "local/unix_socket.hpp"
@@ -18,17 +16,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::chrono::milliseconds kPause{100};
-// The launcher's exit waits for a call to the daemon that is under way.
-constexpr Duration kCallLimit = std::chrono::seconds(1);
-// Each takes a thread before it has shown the key. A node's real peers need a few dozen.
-constexpr size_t kMostCallingPeers = 256;
+// Rank 0's seal waits so long at most for the daemon to say where the log stands.
+constexpr Duration kGlanceLimit = std::chrono::milliseconds(100);
 
 Result<Checksum> checksum_folder(const fs::path& folder) {
   return read_folder(folder, [](std::string_view /*piece*/) { return Result<>(); });
 }
 
-Result<Checksum> naming(Address peer, const Result<Checksum>& outcome) {
+template <class Value>
+Result<Value> naming(Address peer, const Result<Value>& outcome) {
   if (outcome) return outcome;
   return fail(outcome.error().status, "{}: {}", to_string(peer), outcome.error().message);
 }
@@ -43,49 +39,43 @@ bool has_hung_up(const Descriptor& socket) {
   return poll(&watched, 1, 0) > 0;
 }
 
-Descriptor accept_from(const Descriptor& listener) {
-  return Descriptor(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+std::optional<MemoryCheckpoint> last_in(const admin::Status& status) {
+  std::optional<MemoryCheckpoint> last = status.in_memory;
+  const std::optional<WorldCheckpoint>& disk = status.on_disk;
+  if (last && disk && disk->index > last->sealed_at && disk->value > last->id.number)
+    last->why = fmt::format("checkpoint {} on disk is newer", disk->value);
+  return last;
 }
 
 }  // namespace
 
-template <class Work>
-void Runner::spawn(Work work) {
-  threads_.push_back(std::async(std::launch::async, std::move(work)));
+Result<admin::Status> declare(const Settings& settings) {
+  const Address address = settings.identity.address;
+  Result<admin::Status> status = admin::call(settings.dir, admin::GetStatus{}, kCallLimit);
+  if (!status || status->keeper == address || status->ended || status->ending) return status;
+  return admin::call(settings.dir, admin::Submit{DeclareKeeper{address}}, kCallLimit);
 }
 
-Runner::Runner(Settings settings, fs::path root, Listener listener, Machine machine)
+Runner::Runner(Settings settings, Store& store, World world, Cast cast)
     : settings_(std::move(settings)),
-      root_(std::move(root)),
-      version_(machine.world().set.version),
-      homes_(keep_folders::homes_in(root_, version_.value)),
-      peers_(std::move(listener.socket)),
-      stop_(eventfd(0, EFD_CLOEXEC)),
+      store_(store),
+      cast_(std::move(cast)),
+      set_(world.set),
+      homes_(keep_folders::homes_in(store.root(), set_.version.value)),
       bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      machine_(std::move(machine)) {
-  settings_.identity.address = listener.address;
-}
+      machine_(std::move(world), store.holdings(), std::bind_front(&Runner::fits_its_rank, this)) {}
 
-Result<std::unique_ptr<Runner>> Runner::open(const Settings& settings, const fs::path& root,
-                                             World world, const Runner* before) {
-  Result<Listener> listener = listen_on(ip_of(settings.identity.address));
-  if (!listener) return tl::unexpected(listener.error());
-  world.address = listener->address;
-  Machine machine(std::move(world), before ? before->machine_.holdings() : Holdings(),
-                  before ? before->machine_.held_roles() : Roles());
-  std::unique_ptr<Runner> self(
-      new Runner(settings, root, std::move(*listener), std::move(machine)));
-  if (!self->stop_ || !self->bell_) return fail_errno("make an event descriptor");
-  return make_folder(self->homes_)
-      .and_then([&] { return listen_at(self->homes_, seal::kSocketName); })
+Result<> Runner::start(const Runner* before) {
+  if (threads_.stop_descriptor() < 0 || !bell_) return fail_errno("make an event descriptor");
+  return make_folder(homes_)
+      .and_then([&] { return listen_at(homes_, seal::kSocketName); })
       .map([&](Descriptor ranks) {
-        self->ranks_ = std::move(ranks);
-        self->step([&] {
-          if (before) self->discard(before->homes_);
-          self->spawn(std::bind_front(&Runner::accept_calls, self.get()));
-          self->spawn(std::bind_front(&Runner::recall, self.get()));
+        ranks_ = std::move(ranks);
+        step([&] {
+          if (before) discard(before->homes_);
+          threads_.spawn([this] { accept_ranks(); });
+          threads_.spawn([this] { recall(); });
         });
-        return std::move(self);
       });
 }
 
@@ -94,18 +84,8 @@ Runner::~Runner() { stop(); }
 void Runner::stop() {
   const std::lock_guard lock(mutex_);
   stopped_ = true;
-  eventfd_write(stop_.get(), 1);
+  threads_.stop();
   callers_.clear();  // in place they live on, and must come to the next world
-}
-
-bool Runner::reap() {
-  const std::lock_guard lock(mutex_);
-  threads_.remove_if([](std::future<void>& thread) {
-    if (thread.wait_for(Duration()) != std::future_status::ready) return false;
-    thread.get();  // throws what the thread has thrown
-    return true;
-  });
-  return threads_.empty();
 }
 
 void Runner::gathered(const std::vector<std::string_view>& parts) {
@@ -126,64 +106,140 @@ std::map<std::string, std::string> Runner::variables_for(uint32_t rank) const {
   return variables;
 }
 
+std::optional<int64_t> Runner::unsettled() {
+  const std::lock_guard lock(mutex_);
+  return stopped_ ? std::nullopt : machine_.unsettled();
+}
+
 // ---- Under the lock ----
 
 void Runner::step(const std::function<void()>& events) {
   const std::lock_guard lock(mutex_);
   if (stopped_) return;
   events();
-  for (const Effect& effect : machine_.flush()) carry_out(effect);
+  for (const Effect& effect : machine_.flush())
+    std::visit([this](const auto& one) { on(one); }, effect);
 }
 
-void Runner::carry_out(const Effect& effect) {
-  const auto news = [this]() -> News& {
-    eventfd_write(bell_.get(), 1);
-    return news_;
-  };
-  // Runs `work` on a thread, and gives the machine its checksum.
-  const auto report = [this](auto event, Part part, auto work) {
-    spawn([=, this] {
-      const Result<Checksum> checksum = work();
-      step([&] { (machine_.*event)(part, checksum); });
+News& Runner::news() {
+  eventfd_write(bell_.get(), 1);
+  return news_;
+}
+
+void Runner::on(const Verify& verify) {
+  threads_.spawn([this, part = verify.part] {
+    do {
+      const Result<Checksum> checksum = checksum_folder(store_.path_of(part));
+      if (checksum || is_damage(checksum.error()))
+        return step([&] { machine_.verified(part, checksum); });
+    } while (threads_.pause());
+  });
+}
+
+void Runner::on(const Fetch& fetch) {
+  threads_.spawn([=, this] {
+    const Result<Checksum> checksum = naming(fetch.from, get(fetch));
+    step([&] { machine_.transferred(fetch.part, checksum); });
+  });
+}
+
+void Runner::on(const Survey& /*survey*/) {
+  threads_.spawn([this] {
+    do {
+      const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
+      if (!status || !status->in_touch || status->world.set.version < set_.version) continue;
+      std::vector<Peer> peers;
+      for (const admin::Seat& seat : status->roster) {
+        if (seat.keeper) peers.push_back({*seat.keeper, seat.launched});
+      }
+      return step([&] { machine_.surveyed(peers); });
+    } while (threads_.pause());
+  });
+}
+
+void Runner::on(const Ask& question) {
+  threads_.spawn([=, this] {
+    const Result<Held> held = naming(question.peer, ask(settings_.identity, question.peer,
+                                                        question.id, threads_.stop_descriptor()));
+    step([&] {
+      machine_.answered(question.peer, held.map([](const Held& all) { return all.ranks; }));
     });
-  };
-  std::visit(Overloaded{[&](const Give& give) { news().give = give.bytes; },
-                        [&](const Say& say) { news().lines.push_back(say.text); },
-                        [&](Committed committed) { news().committed = committed.id; },
-                        [&](Verify verify) {
-                          report(&Machine::verified, verify.part,
-                                 std::bind_front(checksum_folder, path_of(verify.part)));
-                        },
-                        [&](const Copy& one) {
-                          report(&Machine::transferred, one.part,
-                                 [=, this, known = machine_.checksum_of(one.part),
-                                  move = move_into(path_of(one.part))] {
-                                   if (move.valid()) move.wait();
-                                   return copy(one, known);
-                                 });
-                        },
-                        [&](Fetch fetch) {
-                          report(&Machine::transferred, fetch.part, [=, this] {
-                            return naming(
-                                fetch.from,
-                                call(fetch.from, Get{fetch.part}).and_then([&](Link link) {
-                                  return receive(link, {version_, fetch.part});
-                                }));
-                          });
-                        },
-                        [&](const Record& one) { spawn([=, this] { record(one.checkpoint); }); },
-                        [&](const Send& send) {
-                          spawn([=, this] { std::ignore = call(send.to, send.message); });
-                        },
-                        [&](Drop drop) { discard(path_of(drop.part)); },
-                        [&](StartRanks start) { start_ranks(start.last); },
-                        [&](Seal seal) { take_files(seal.part.rank, path_of(seal.part)); },
-                        [&](Skip skip) {
-                          const fs::path draft = new_draft();
-                          take_files(skip.rank, draft);
-                          discard(draft);
-                        }},
-             effect);
+  });
+}
+
+// After a refusal the machine goes on fetching, and asks again.
+void Runner::on(const GiveWay& give_way) {
+  threads_.spawn([this, swap = Swap{set_, give_way.why}] {
+    std::ignore = admin::call(settings_.dir, admin::Submit{swap}, kCallLimit);
+  });
+}
+
+void Runner::on(const Copy& copy) {
+  if (copy.to) store_.note_peer(copy.part, *copy.to);
+  threads_.spawn([=, this, known = machine_.checksum_of(copy.part),
+                  move = move_into(store_.path_of(copy.part))] {
+    if (move.valid()) move.wait();
+    const Result<Checksum> checksum = put(copy, known);
+    step([&] {
+      if (checksum) store_.set_checksum(copy.part, *checksum);
+      machine_.transferred(copy.part, checksum);
+    });
+  });
+}
+
+void Runner::on(const Record& record) {
+  MemoryCheckpoint checkpoint = record.checkpoint;
+  if (const auto sealed = sealed_at_.extract(checkpoint.id)) checkpoint.sealed_at = sealed.mapped();
+  threads_.spawn([=, this] { this->record(checkpoint); });
+}
+
+void Runner::on(const Send& send) {
+  threads_.spawn([=, this] { std::ignore = call(send.to, send.message); });
+}
+
+void Runner::on(const Drop& drop) {
+  store_.forget(drop.part);
+  discard(store_.path_of(drop.part));
+  if (drop.part.id == restored_) discard(home_of(drop.part.rank) / "last");
+}
+
+void Runner::on(const StartRanks& start) {
+  threads_.spawn([=, this] {
+    Result<> made = make_homes(start.last);
+    step([&] {
+      restored_ = start.last;
+      const std::string number = std::to_string(start.last ? start.last->number : PSET_NO_VALUE);
+      if (made && symlink(number.c_str(), keep_folders::kept_link_in(homes_).c_str()) != 0)
+        made = fail_errno("write in " + homes_.string());
+      ready_ = made.has_value();
+      news().failure = made ? "" : made.error().message;
+    });
+  });
+}
+
+// A rank may go by the sets that it started with, or follow the directory.
+void Runner::on(const Seal& seal) {
+  const Caller& caller = callers_.at(seal.part.rank);
+  std::vector<Role> roles{cast_.at_start.at(seal.part.rank)};
+  if (!fits(roles[0], caller.role) && !std::exchange(told_of_roles_, true)) {
+    on(
+        Say{fmt::format("rank {} has changed its sets since {} began, so no checkpoint in memory "
+                        "from {} on can be restored; commit one on disk",
+                        seal.part.rank, to_string(set_), seal.part.id.number)});
+  }
+  add_once(roles, caller.role);
+  store_.add(seal.part, {.roles = std::move(roles)});
+  if (seal.part.rank == 0) sealed_at_[seal.part.id] = caller.sealed_at;
+  take_files(seal.part.rank, store_.path_of(seal.part), {});
+}
+
+void Runner::on(const Skip& skip) {
+  const fs::path draft = store_.new_draft();
+  take_files(skip.part.rank, draft,
+             fail(PSET_TIMED_OUT,
+                  "checkpoint {} is not kept, since the ranks or their copies are too far apart",
+                  skip.part.id.number));
+  discard(draft);
 }
 
 // Freeing gigabytes takes a while, and the name may be needed again before that.
@@ -191,42 +247,26 @@ void Runner::discard(const fs::path& folder) {
   const std::shared_future<void> move = move_into(folder);
   moves_.erase(folder);
   if (move.valid()) {
-    return spawn([=] {
+    return threads_.spawn([=] {
       move.wait();
       remove_folder(folder);
     });
   }
-  const fs::path draft = new_draft();
-  if (::rename(folder.c_str(), draft.c_str()) == 0) spawn([=] { remove_folder(draft); });
-}
-
-void Runner::start_ranks(std::optional<CheckpointId> last) {
-  Result<> made;
-  for (const uint32_t rank : machine_.world().ranks) {
-    const fs::path home = home_of(rank);
-    if (made) made = make_folder(home).and_then([&] { return make_folder(home / "next"); });
-    if (made && last && symlink(path_of({*last, rank}).c_str(), (home / "last").c_str()) != 0)
-      made = fail_errno("write in " + home.string());
-  }
-  const std::string number = std::to_string(last ? last->number : PSET_NO_VALUE);
-  if (made && symlink(number.c_str(), keep_folders::kept_link_in(homes_).c_str()) != 0)
-    made = fail_errno("write in " + homes_.string());
-  if (!made) news_.failure = made.error().message;
-  restored_ = last;
-  ready_ = made.has_value();
-  eventfd_write(bell_.get(), 1);
+  const fs::path draft = store_.new_draft();
+  if (::rename(folder.c_str(), draft.c_str()) == 0) threads_.spawn([=] { remove_folder(draft); });
 }
 
 // Many files take seconds to move. Under the lock that would block the launcher, whose ranks would
 // lose their lease. If the files are not moved, their copy fails, and with it the checkpoint.
-void Runner::take_files(uint32_t rank, const fs::path& to) {
+void Runner::take_files(uint32_t rank, const fs::path& to, const Result<>& outcome) {
   std::promise<void> done;
   moves_[to] = done.get_future();
-  spawn([waiting = std::move(callers_.extract(rank).mapped()), from = home_of(rank) / "next", to,
-         done = std::move(done)]() mutable {
+  threads_.spawn([waiting = std::move(callers_.extract(rank).mapped()),
+                  from = home_of(rank) / "next", to, outcome, done = std::move(done)]() mutable {
     const Caller caller = std::move(waiting);  // so its socket closes before this thread is reaped
     // A rank whose call was killed may be writing its next files by now.
-    if (!has_hung_up(caller.socket)) answer(caller.socket, move_files(caller.listing, from, to));
+    if (!has_hung_up(caller.socket))
+      answer(caller.socket, move_files(caller.listing, from, to).and_then([&] { return outcome; }));
     done.set_value();
   });
 }
@@ -238,23 +278,26 @@ std::shared_future<void> Runner::move_into(const fs::path& folder) const {
   return move->second;
 }
 
-Result<> Runner::install(const fs::path& draft, const Put& put, Checksum checksum) {
+Result<> Runner::install(const fs::path& draft, const Put& put, Checksum checksum, Address from) {
   if (!machine_.wants(put.world, put.part)) return fail(PSET_SUPERSEDED, "it came too late");
-  if (machine_.checksum_of(put.part) == checksum) return {};
-  if (::rename(draft.c_str(), path_of(put.part).c_str()) != 0) return fail_errno("keep a copy");
+  if (store_.find(put.part).checksum == checksum) return {};
+  const fs::path folder = store_.path_of(put.part);
+  discard(folder);  // a damaged copy
+  if (::rename(draft.c_str(), folder.c_str()) != 0) return fail_errno("keep a copy");
+  store_.add(put.part, {checksum, put.roles, {from}});
   machine_.received(put.part, checksum);
   return {};
 }
 
 // ---- On threads ----
 
-// A daemon that has restarted may be behind the meeting that began this world.
+// A daemon that has restarted may be in touch, and yet behind the meeting that began this world.
 void Runner::recall() {
   do {
-    const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
-    if (status && status->in_touch && status->applied != Index())
-      return step([&] { machine_.recalled(status->in_memory); });
-  } while (pause());
+    const Result<admin::Status> status = declare(settings_);
+    if (status && status->world.set.version >= set_.version)
+      return step([&] { machine_.recalled(last_in(*status)); });
+  } while (threads_.pause());
 }
 
 // A refusal means that the world is over, so the runner is about to be stopped.
@@ -262,114 +305,115 @@ void Runner::record(const MemoryCheckpoint& checkpoint) {
   // Nothing depends on the note of a dropped checkpoint, so that is tried once.
   while (!admin::call(settings_.dir, admin::Submit{checkpoint}, kCallLimit) &&
          checkpoint.fate != MemoryCheckpoint::Fate::kDropped) {
-    if (!pause()) return;
+    if (!threads_.pause()) return;
     // On slow disks a request that timed out may have been committed since.
     const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
-    if (status && encode(status->in_memory.value_or(MemoryCheckpoint())) == encode(checkpoint))
-      break;
+    const std::optional<MemoryCheckpoint> last = status ? status->in_memory : std::nullopt;
+    if (last && last->id == checkpoint.id && last->fate == checkpoint.fate) break;
   }
   step([&] { machine_.recorded(); });
 }
 
-void Runner::accept_calls() {
+void Runner::accept_ranks() {
   while (true) {
-    std::array watched{pollfd{stop_.get(), POLLIN}, pollfd{ranks_.get(), POLLIN},
-                       pollfd{peers_.get(), POLLIN}};
+    std::array watched{pollfd{threads_.stop_descriptor(), POLLIN}, pollfd{ranks_.get(), POLLIN}};
     poll(watched.data(), watched.size(), -1);
     if (watched[0].revents != 0) break;
-    const bool is_rank = watched[1].revents != 0;
-    Descriptor socket = accept_from(is_rank ? ranks_ : peers_);
-    if (!socket && errno != EAGAIN && !pause()) break;  // out of descriptors
-    if (!socket || (!is_rank && calling_peers_ >= kMostCallingPeers)) continue;
-    if (!is_rank) ++calling_peers_;
-    step([&] {
-      spawn([this, is_rank, socket = std::move(socket)]() mutable {
-        if (is_rank) return serve_rank(std::move(socket));
-        Result<Link> link = Link::accept(settings_.identity, std::move(socket), stop_.get());
-        if (link) serve_peer(*link);
-        --calling_peers_;
-      });
-    });
+    Descriptor socket = accept_from(ranks_);
+    if (!socket && errno != EAGAIN && !threads_.pause()) break;  // out of descriptors
+    if (!socket) continue;
+    threads_.spawn([this, socket = std::move(socket)]() mutable { serve_rank(std::move(socket)); });
   }
   ranks_ = {};  // or a rank that outlives this world would wait in its next call
 }
 
 void Runner::serve_rank(Descriptor socket) {
-  const std::string bytes = seal::receive_all(socket, stop_.get());
+  const std::string bytes = seal::receive_all(socket, threads_.stop_descriptor());
   const Result<seal::Request> request = decode<seal::Request>(bytes);
   if (bytes.empty() || !request) return;
-  Result<Listing> listing = list_finished(home_of(request->rank) / "next", settings_.limit_bytes);
+  const uint32_t rank = request->rank;
+  if (!cast_.at_start.contains(rank))
+    return answer(socket, fail(PSET_NOT_FOUND, "rank {} does not run on this node", rank));
+  fs::path lender;
+  step([&] { lender = restored_ ? store_.path_of({*restored_, rank}) : ""; });
+  Result<Listing> listing = list_finished(home_of(rank) / "next", settings_.limit_bytes, lender);
   if (!listing) return answer(socket, tl::unexpected(listing.error()));
+  Caller caller{std::move(socket), std::move(*listing), cast_.latest(rank)};
+  if (rank == 0) {
+    const auto status = admin::call(settings_.dir, admin::GetStatus{}, kGlanceLimit);
+    if (status && status->world.set == set_) caller.sealed_at = status->applied;
+  }
   step([&] {
-    const Result<> asked = machine_.seal(request->rank, request->number);
-    if (!asked) return answer(socket, asked);
-    callers_[request->rank] = {std::move(socket), std::move(*listing)};
+    const Result<> asked = machine_.seal(rank, request->number);
+    if (!asked) return answer(caller.socket, asked);
+    callers_[rank] = std::move(caller);
   });
 }
 
-void Runner::serve_peer(Link& link) {
-  const Result<Request> request = link.receive_as<Request>();
-  if (!request) return;
-  std::visit(
-      Overloaded{
-          [&](const Put& put) {
-            if (put.verdict) step(std::bind_front(&Machine::learn, &machine_, *put.verdict));
-            const Result<Checksum> taken = receive(link, put);
-            std::ignore = link.send(encode(Receipt{taken ? "" : taken.error().message}));
-          },
-          [&](const Get& get) {
-            std::optional<Checksum> known;
-            step([&] { known = machine_.checksum_of(get.part); });
-            if (known) std::ignore = send_folder(link, path_of(get.part), known);
-          },
-          [&](const Message& message) { step([&] { machine_.hear(link.peer(), message); }); }},
-      *request);
+void Runner::serve_peer(Link& link, const Request& request) {
+  if (const auto* message = std::get_if<Message>(&request))
+    return step([&] { machine_.hear(link.peer(), *message); });
+  const Put& put = std::get<Put>(request);
+  link.set_stop(threads_.stop_descriptor());
+  if (put.verdict) step(std::bind_front(&Machine::learn, &machine_, *put.verdict));
+  const Result<Checksum> taken = receive(link, put);
+  std::ignore = link.send(encode(Receipt{taken ? "" : taken.error().message}));
+}
+
+Result<> Runner::make_homes(std::optional<CheckpointId> last) const {
+  Result<> made;
+  for (const auto& [rank, role] : cast_.at_start) {
+    const fs::path home = home_of(rank);
+    if (made) made = make_folder(home).and_then([&] { return make_folder(home / "next"); });
+    if (made && last) made = link_files(store_.path_of({*last, rank}), home / "last");
+  }
+  return made;
 }
 
 Result<Link> Runner::call(Address peer, const Request& request) const {
-  return Link::dial(settings_.identity, peer, stop_.get()).and_then([&](Link link) {
-    return link.send(encode(request)).map([&] { return std::move(link); });
+  return keep::call(settings_.identity, peer, request, threads_.stop_descriptor());
+}
+
+Result<Checksum> Runner::get(const Fetch& fetch) {
+  return call(fetch.from, Get{fetch.part}).and_then([&](Link link) {
+    return link.receive_as<Offer>().and_then([&](const Offer& offer) -> Result<Checksum> {
+      if (!offer.found) return fail(PSET_NOT_FOUND, "it has no sound copy");
+      return receive(link, {.world = set_.version, .part = fetch.part, .roles = offer.roles});
+    });
   });
 }
 
-Result<Checksum> Runner::copy(const Copy& copy, std::optional<Checksum> known) const {
-  if (!copy.to) return checksum_folder(path_of(copy.part));
-  return naming(
-      *copy.to, call(*copy.to, Put{version_, copy.part, copy.verdict}).and_then([&](Link link) {
-        return send_folder(link, path_of(copy.part), known).and_then([&](Checksum checksum) {
-          return link.receive_as<Receipt>().and_then(
-              [&](const Receipt& receipt) -> Result<Checksum> {
-                if (receipt.failure.empty()) return checksum;
-                return fail(PSET_SYSTEM_ERROR, "{}", receipt.failure);
-              });
-        });
-      }));
+Result<Checksum> Runner::put(const Copy& copy, std::optional<Checksum> known) const {
+  const fs::path folder = store_.path_of(copy.part);
+  if (!copy.to) return checksum_folder(folder);
+  const Put request{set_.version, copy.part, copy.verdict, store_.find(copy.part).roles};
+  return naming(*copy.to, call(*copy.to, request).and_then([&](Link link) {
+    return send_folder(link, folder, known).and_then([&](Checksum checksum) {
+      return link.receive_as<Receipt>().and_then([&](const Receipt& receipt) -> Result<Checksum> {
+        if (receipt.failure.empty()) return checksum;
+        return fail(PSET_SYSTEM_ERROR, "{}", receipt.failure);
+      });
+    });
+  }));
 }
 
 Result<Checksum> Runner::receive(Link& link, const Put& put) {
-  const fs::path draft = new_draft();
+  const fs::path draft = store_.new_draft();
   Result<Checksum> taken = receive_folder(link, draft).and_then([&](Checksum checksum) {
     Result<> installed = fail(PSET_SUPERSEDED, "the world is over");
-    step([&] { installed = install(draft, put, checksum); });
+    step([&] { installed = install(draft, put, checksum, link.peer()); });
     return installed.map([&] { return checksum; });
   });
   remove_folder(draft);
   return taken;
 }
 
-bool Runner::pause() const {
-  pollfd stopped{stop_.get(), POLLIN};
-  return poll(&stopped, 1, kPause.count()) <= 0;
-}
-
-fs::path Runner::path_of(const Part& part) const {
-  return root_ / fmt::format("part.{}.{}.{}", part.id.version.value, part.id.number, part.rank);
+bool Runner::fits_its_rank(const Part& part) const {
+  return std::ranges::all_of(store_.find(part).roles, [&](const Role& role) {
+    return fits(role, cast_.at_start.at(part.rank));
+  });
 }
 
 fs::path Runner::home_of(uint32_t rank) const { return keep_folders::home_in(homes_, rank); }
-
-fs::path Runner::new_draft() {
-  return root_ / fmt::format("draft.{}.{}", version_.value, ++drafts_);
-}
 
 }  // namespace pset::keep

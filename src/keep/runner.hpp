@@ -1,9 +1,7 @@
 // Runs one world's Machine with real files and connections. Whatever may block has a thread of its
 // own, and takes the lock only to give the machine an event.
 //
-//   ROOT/part.VERSION.NUMBER.RANK/   a part that the machine holds; it is read only once whole
-//   ROOT/world.VERSION/RANK/         $PSET_KEEP, with `next`, and `last` as a link to a part
-//   ROOT/draft.VERSION.COUNT/        a part that is coming or going
+//   ROOT/world.VERSION/RANK/   $PSET_KEEP, with `next`, and in `last` links to a part's files
 #pragma once
 
 #include <atomic>
@@ -11,25 +9,32 @@
 #include <mutex>
 
 #include "keep/folder.hpp"
+#include "keep/machine.hpp"
 #include "keep/service.hpp"
+#include "keep/store.hpp"
 #include "keep/transfer.hpp"
+#include "local/admin.hpp"
 
 namespace pset::keep {
 
+// The daemon's status, once the log has this launcher's address.
+[[nodiscard]] Result<admin::Status> declare(const Settings& settings);
+
 class Runner {
  public:
-  // It takes over the holdings of `before`, which must have been stopped, if there is one.
-  [[nodiscard]] static Result<std::unique_ptr<Runner>> open(const Settings& settings,
-                                                            const std::filesystem::path& root,
-                                                            World world, const Runner* before);
+  Runner(Settings settings, Store& store, World world, Cast cast);
   Runner(const Runner&) = delete;
   Runner& operator=(const Runner&) = delete;
   ~Runner();
 
+  // It clears away the ranks' folders of `before`, which must have been stopped, if there is one.
+  [[nodiscard]] Result<> start(const Runner* before);
   // From now on it changes no whole part, and its threads end soon.
   void stop();
   // Clears up after the threads that have ended. True if none is left.
-  [[nodiscard]] bool reap();
+  [[nodiscard]] bool reap() { return threads_.reap(); }
+  // As a Server::WorldHandler.
+  void serve_peer(Link& link, const Request& request);
 
   // As those of Service.
   void gathered(const std::vector<std::string_view>& parts);
@@ -37,56 +42,66 @@ class Runner {
   [[nodiscard]] News take_news(Duration elapsed);
   [[nodiscard]] bool is_ready() const { return ready_; }
   [[nodiscard]] std::map<std::string, std::string> variables_for(uint32_t rank) const;
+  [[nodiscard]] std::optional<int64_t> unsettled();
 
  private:
   // A rank that waits in pset_keep().
   struct Caller {
     Descriptor socket;
     Listing listing;
+    Role role;
+    Index sealed_at;  // as in MemoryCheckpoint
   };
-
-  Runner(Settings settings, std::filesystem::path root, Listener listener, Machine machine);
 
   // Runs `events` under the lock and carries out their effects, unless the runner has stopped.
   void step(const std::function<void()>& events);
 
   // These need the lock.
-  template <class Work>
-  void spawn(Work work);
-  void carry_out(const Effect& effect);
+  [[nodiscard]] News& news();
+  void on(const Give& give) { news().give = give.bytes; }
+  void on(const Verify& verify);
+  void on(const Fetch& fetch);
+  void on(const Survey& survey);
+  void on(const Ask& question);
+  void on(const GiveWay& give_way);
+  void on(const Copy& copy);
+  void on(const Record& record);
+  void on(const Send& send);
+  void on(const Drop& drop);
+  void on(const StartRanks& start);
+  void on(const Seal& seal);
+  void on(const Skip& skip);
+  void on(const Committed& committed) { news().committed = committed.id; }
+  void on(const Say& say) { news().lines.push_back(say.text); }
   void discard(const std::filesystem::path& folder);
-  void start_ranks(std::optional<CheckpointId> last);
-  void take_files(uint32_t rank, const std::filesystem::path& to);
+  // Once the files are moved, the rank's call returns `outcome`.
+  void take_files(uint32_t rank, const std::filesystem::path& to, const Result<>& outcome);
   // The end of take_files() into that folder. Not valid unless it is still under way.
   [[nodiscard]] std::shared_future<void> move_into(const std::filesystem::path& folder) const;
   [[nodiscard]] Result<> install(const std::filesystem::path& draft, const Put& put,
-                                 Checksum checksum);
+                                 Checksum checksum, Address from);
 
   // These run on threads.
   void recall();
   void record(const MemoryCheckpoint& checkpoint);
-  void accept_calls();
+  void accept_ranks();
   void serve_rank(Descriptor socket);
-  void serve_peer(Link& link);
+  [[nodiscard]] Result<> make_homes(std::optional<CheckpointId> last) const;
   [[nodiscard]] Result<Link> call(Address peer, const Request& request) const;
-  [[nodiscard]] Result<Checksum> copy(const Copy& copy, std::optional<Checksum> known) const;
+  [[nodiscard]] Result<Checksum> get(const Fetch& fetch);
+  [[nodiscard]] Result<Checksum> put(const Copy& copy, std::optional<Checksum> known) const;
   [[nodiscard]] Result<Checksum> receive(Link& link, const Put& put);
-  [[nodiscard]] bool pause() const;
 
-  [[nodiscard]] std::filesystem::path path_of(const Part& part) const;
+  [[nodiscard]] bool fits_its_rank(const Part& part) const;
   [[nodiscard]] std::filesystem::path home_of(uint32_t rank) const;
-  [[nodiscard]] std::filesystem::path new_draft();
 
-  Settings settings_;  // with the listener's address
-  const std::filesystem::path root_;
-  const Version version_;
+  const Settings settings_;
+  Store& store_;
+  const Cast cast_;
+  const SetName set_;
   const std::filesystem::path homes_;
-  Descriptor peers_;  // these two listen
-  Descriptor ranks_;
-  Descriptor stop_;
+  Descriptor ranks_;  // it listens
   Descriptor bell_;
-  std::atomic<uint64_t> drafts_ = 0;
-  std::atomic<size_t> calling_peers_ = 0;
   std::optional<CheckpointId> restored_;  // it is set before ready_
   std::atomic<bool> ready_ = false;
 
@@ -95,8 +110,10 @@ class Runner {
   Machine machine_;
   std::map<uint32_t, Caller> callers_;
   std::map<std::filesystem::path, std::shared_future<void>> moves_;  // until it is discarded
+  std::map<CheckpointId, Index> sealed_at_;  // by rank 0, until it is recorded
+  bool told_of_roles_ = false;
   News news_;
-  std::list<std::future<void>> threads_;  // last, since destroying it waits for them
+  Threads threads_;
 };
 
 }  // namespace pset::keep

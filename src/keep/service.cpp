@@ -1,6 +1,9 @@
 #include "keep/service.hpp"
 
+#include "base/address.hpp"
+#include "keep/handover.hpp"
 #include "keep/runner.hpp"
+#include "keep/server.hpp"
 
 namespace pset::keep {
 
@@ -8,21 +11,49 @@ namespace pset::keep {
 constexpr Duration kLongestTick = std::chrono::milliseconds(500);
 
 Service::Service(Settings settings, std::filesystem::path root)
-    : settings_(std::move(settings)), root_(std::move(root)) {}
+    : settings_(std::move(settings)), store_(std::make_unique<Store>(std::move(root))) {}
 
-Service::~Service() = default;
+Service::~Service() {
+  end();
+  server_.reset();
+  runners_.clear();
+  remove_folder(store_->root());
+}
 
-Result<> Service::begin(const SetName& set, uint32_t size, std::vector<uint32_t> ranks,
-                        Roles roles) {
+Result<> Service::open() {
+  if (threads_.stop_descriptor() < 0) return fail_errno("make an event descriptor");
+  return listen_on(ip_of(settings_.identity.address)).and_then([&](Listener listener) {
+    settings_.identity.address = listener.address;
+    server_ = std::make_unique<Server>(settings_.identity, std::move(listener.socket), *store_,
+                                       [this](Link& link, const Request& request) {
+                                         if (const auto runner = present())
+                                           runner->serve_peer(link, request);
+                                       });
+    // Also as a spare, or a world could wait for the node's last launcher to answer.
+    threads_.spawn([this] {
+      while (!declare(settings_) && threads_.pause()) continue;
+    });
+    return server_->start();
+  });
+}
+
+Result<> Service::begin(const SetName& set, uint32_t size, Cast cast) {
   end();
   version_ = set.version;
-  const World world{.set = set,
-                    .size = size,
-                    .ranks = std::move(ranks),
-                    .rack = settings_.rack,
-                    .roles = std::move(roles)};
-  return Runner::open(settings_, root_, world, runners_.empty() ? nullptr : runners_.back().get())
-      .map([&](std::unique_ptr<Runner> runner) { runners_.push_back(std::move(runner)); });
+  World world{
+      .set = set, .size = size, .address = settings_.identity.address, .rack = settings_.rack};
+  for (const auto& [rank, role] : cast.at_start) world.ranks.push_back(rank);
+  const auto runner =
+      std::make_shared<Runner>(settings_, *store_, std::move(world), std::move(cast));
+  return runner->start(present().get()).map([&] {
+    const std::lock_guard lock(mutex_);
+    runners_.push_back(runner);
+  });
+}
+
+std::shared_ptr<Runner> Service::present() const {
+  const std::lock_guard lock(mutex_);
+  return runners_.empty() ? nullptr : runners_.back();
 }
 
 void Service::end() {
@@ -37,9 +68,13 @@ int Service::descriptor() const { return runners_.empty() ? -1 : runners_.back()
 
 News Service::take_news(Time now) {
   const Duration elapsed = std::min(now - std::exchange(served_, now), kLongestTick);
+  if (server_) server_->reap();
   if (runners_.empty()) return {};
-  runners_.remove_if(
-      [&](const auto& runner) { return runner->reap() && runner != runners_.back(); });
+  {
+    const std::lock_guard lock(mutex_);
+    runners_.remove_if(
+        [&](const auto& runner) { return runner->reap() && runner != runners_.back(); });
+  }
   News news = runners_.back()->take_news(elapsed);
   if (const std::optional<CheckpointId> id = std::exchange(news.committed, std::nullopt);
       id && id->number > greatest_) {
@@ -53,6 +88,17 @@ bool Service::is_ready() const { return runners_.back()->is_ready(); }
 
 std::map<std::string, std::string> Service::variables_for(uint32_t rank) const {
   return runners_.back()->variables_for(rank);
+}
+
+std::optional<int64_t> Service::unsettled() const {
+  return runners_.empty() ? std::nullopt : runners_.back()->unsettled();
+}
+
+bool Service::holds_last_copy() {
+  if (runners_.empty()) return false;
+  server_->note_leaving();
+  if (!handover_) handover_ = std::make_unique<Handover>(settings_, *store_);
+  return handover_->is_awaited();
 }
 
 }  // namespace pset::keep

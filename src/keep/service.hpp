@@ -3,24 +3,20 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <list>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "directory/request.hpp"
 #include "keep/roles.hpp"
-#include "wire/handshake.hpp"
+#include "keep/settings.hpp"
+#include "keep/threads.hpp"
 
 namespace pset::keep {
-
-struct Settings {
-  uint64_t limit_bytes = 0;   // for one rank's part of a checkpoint
-  std::filesystem::path dir;  // the daemon's
-  Identity identity;          // the daemon's too
-  std::string rack;
-};
 
 // What has happened since the launcher last asked.
 struct News {
@@ -32,19 +28,28 @@ struct News {
   std::string failure;  // why this node can't take part
 };
 
+// The roles of a node's ranks in one world.
+struct Cast {
+  std::map<uint32_t, Role> at_start;          // by rank
+  std::function<Role(uint32_t rank)> latest;  // for any thread
+};
+
+class Handover;
 class Runner;
+class Server;
+class Store;
 
 class Service {
  public:
-  // `root` is a folder in memory, which the caller removes once the service is gone.
+  // `root` is a folder in memory, which goes with the service.
   Service(Settings settings, std::filesystem::path root);
   ~Service();
+  // Begins to listen, and tells the log where. Call it first.
+  [[nodiscard]] Result<> open();
 
-  // The last world's ranks must be gone from this node, or have met on the new one. `ranks` are the
-  // node's in that, rising, and `roles` theirs.
-  [[nodiscard]] Result<> begin(const SetName& set, uint32_t size, std::vector<uint32_t> ranks,
-                               Roles roles);
-  // Stops the world's copies at once.
+  // The last world's ranks must be gone from this node, or have met on the new one.
+  [[nodiscard]] Result<> begin(const SetName& set, uint32_t size, Cast cast);
+  // Stops the world's copies at once. Other launchers can still fetch what we hold.
   void end();
   void gathered(const std::vector<std::string_view>& parts);
 
@@ -57,14 +62,25 @@ class Service {
   // Once they may.
   [[nodiscard]] std::map<std::string, std::string> variables_for(uint32_t rank) const;
 
+  // As Machine::unsettled(), until end().
+  [[nodiscard]] std::optional<int64_t> unsettled() const;
+  // For a launcher that is leaving: as Handover::is_awaited().
+  [[nodiscard]] bool holds_last_copy();
+
  private:
+  [[nodiscard]] std::shared_ptr<Runner> present() const;
+
   Settings settings_;
-  std::filesystem::path root_;
+  std::unique_ptr<Store> store_;
+  mutable std::mutex mutex_;  // for changes of the next, which the server reads
   // The last is the present world's. The others wait for their threads to end.
-  std::list<std::unique_ptr<Runner>> runners_;
+  std::list<std::shared_ptr<Runner>> runners_;
+  std::unique_ptr<Server> server_;
+  std::unique_ptr<Handover> handover_;
   Version version_;
   std::optional<int64_t> greatest_;
   Time served_;
+  Threads threads_;
 };
 
 }  // namespace pset::keep

@@ -17,6 +17,18 @@ Result<Checksum> compare(Checksum found, Trailer trailer) {
 
 }  // namespace
 
+Result<Link> call(const Identity& self, Address peer, const Request& request, int stop) {
+  return Link::dial(self, peer, stop).and_then([&](Link link) {
+    return link.send(encode(request)).map([&] { return std::move(link); });
+  });
+}
+
+Result<Held> ask(const Identity& self, Address peer, CheckpointId id, int stop) {
+  return call(self, peer, List{id}, stop).and_then([](Link link) {
+    return link.receive_as<Held>();
+  });
+}
+
 Result<Checksum> send_folder(Link& link, const std::filesystem::path& folder,
                              std::optional<Checksum> known) {
   return read_folder(folder, std::bind_front(&Link::send, &link)).and_then([&](Checksum found) {

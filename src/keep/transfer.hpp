@@ -3,8 +3,9 @@
 
 #include <filesystem>
 
+#include "keep/effects.hpp"
 #include "keep/link.hpp"
-#include "keep/machine.hpp"
+#include "keep/roles.hpp"
 
 namespace pset::keep {
 
@@ -13,21 +14,45 @@ struct Put {
   Version world;
   Part part;
   std::optional<Message> verdict;  // as in Copy
-  PSET_FIELDS(world, part, verdict)
+  std::vector<Role> roles;
+  PSET_FIELDS(world, part, verdict, roles)
 };
 
-// The caller is sent a folder, or else the link closes.
+// The caller gets an Offer, and then the folder if there is one.
 struct Get {
   Part part;
   PSET_FIELDS(part)
 };
 
-using Request = std::variant<Put, Get, Message>;
+// The caller gets a Held.
+struct List {
+  CheckpointId id;
+  PSET_FIELDS(id)
+};
+
+using Request = std::variant<Put, Get, Message, List>;
+
+struct Offer {
+  bool found = false;
+  std::vector<Role> roles;
+  PSET_FIELDS(found, roles)
+};
+
+struct Held {
+  Runs ranks;
+  bool leaving = false;  // the launcher is, and its copies will go with it
+  PSET_FIELDS(ranks, leaving)
+};
 
 struct Receipt {
   std::string failure;  // empty if the copy is in place
   PSET_FIELDS(failure)
 };
+
+// `stop` is as for a Link.
+[[nodiscard]] Result<Link> call(const Identity& self, Address peer, const Request& request,
+                                int stop);
+[[nodiscard]] Result<Held> ask(const Identity& self, Address peer, CheckpointId id, int stop);
 
 // With `known`, files that have changed since it was taken are refused at both ends.
 [[nodiscard]] Result<Checksum> send_folder(Link& link, const std::filesystem::path& folder,

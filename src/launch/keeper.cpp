@@ -2,25 +2,20 @@
 
 #include <sys/stat.h>
 
-#include "base/hash.hpp"
-
 namespace pset::launch {
 namespace {
 
-// The MPI library reports a lost link in a set whose name begins so.
-constexpr std::string_view kLinkReport = "pset-lost.";
-
-// A world of the same size may have made an ocean's rank the atmosphere's.
-keep::Roles roles_in(const World& world) {
-  keep::Roles roles;
-  for (const LocalRank& rank : world.local) {
-    const uint64_t digest = hash_number(rank.rank);
-    roles[hash_number(rank.program)] += digest;
-    for (const std::string& set : rank.sets) {
-      if (!set.starts_with(kLinkReport)) roles[hash_bytes(set)] += digest;
-    }
-  }
-  return roles;
+keep::Cast cast_of(const World& world) {
+  const SetPointer set = world.view.find(world.set.name);
+  std::map<uint32_t, uint32_t> programs;
+  for (const LocalRank& rank : world.local) programs[rank.rank] = rank.program;
+  const auto role_in = [=](const View& view, uint32_t rank) {
+    return keep::role_in(view, set->members.at(rank), programs.at(rank));
+  };
+  keep::Cast cast;
+  for (const auto& [rank, program] : programs) cast.at_start[rank] = role_in(world.view, rank);
+  cast.latest = [=, view = world.latest_view](uint32_t rank) { return role_in(view(), rank); };
+  return cast;
 }
 
 }  // namespace
@@ -31,7 +26,10 @@ Keeper::Keeper(const Plan& plan, std::filesystem::path root, Output& output,
       root_(std::move(root)),
       output_(output),
       events_(events),
-      service_(*plan.keep, root_) {}
+      service_(*plan.keep, root_) {
+  if (const Result<> opened = service_.open(); !opened)
+    events_.emplace_back(Unfit{opened.error().message});
+}
 
 Result<> Keeper::begin(const World& world) {
   // They are there already, unless this is the first world or /dev/shm has been emptied.
@@ -42,9 +40,7 @@ Result<> Keeper::begin(const World& world) {
     if (!fence) return tl::unexpected(fence.error());
     fence_ = *std::move(fence);
   }
-  std::vector<uint32_t> ranks(world.local.size());
-  std::ranges::transform(world.local, ranks.begin(), &LocalRank::rank);
-  return service_.begin(world.set, world.size(), std::move(ranks), roles_in(world));
+  return service_.begin(world.set, world.size(), cast_of(world));
 }
 
 void Keeper::watch(Poller& poller) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "fence/client.hpp"
+#include "keep/service.hpp"
 #include "launch/output.hpp"
 #include "launch/plan.hpp"
 #include "launch/poller.hpp"
@@ -28,6 +29,10 @@ class Keeper {
   // Whether ranks may start.
   [[nodiscard]] bool is_ready() const { return plan_.in_place || service_.is_ready(); }
   [[nodiscard]] Variables variables_for(uint32_t rank) const;
+
+  // What a launcher that leaves stays for: see keep::Service.
+  [[nodiscard]] std::optional<int64_t> unsettled() const { return service_.unsettled(); }
+  [[nodiscard]] bool holds_last_copy() { return service_.holds_last_copy(); }
 
  private:
   void serve_fence();

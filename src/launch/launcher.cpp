@@ -74,20 +74,47 @@ class Launcher {
       if (std::exchange(suspending_, false)) suspend();
       if (!acted) wait();
     }
+    leave(*quit_);
     await_leavers();
     return *quit_;
   }
 
  private:
-  void await_leavers() {
-    for (; !leavers_.empty(); leavers_.serve(current_time())) {
-      supervision_.serve(current_time());
-      Poller poller;
-      watch(poller);
-      poller.run(kTickInterval);
-      if (std::exchange(suspending_, false)) suspend();
-      while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+  // A seal can be committed only while we are in the world, and a spare fetches only once we
+  // aren't.
+  void leave(Quit quit) {
+    Keeper* keeper = quit.job_over ? nullptr : crew_.keeper();
+    Time deadline = current_time() + plan_.policy.grace;
+    const auto stay_while = [&](auto holds) {
+      while (keeper && current_time() < deadline && holds()) {
+        std::ignore = keeper->serve(current_time());
+        leavers_.serve(current_time());
+        idle();
+        for (const Event& event : std::exchange(events_, {})) {
+          const auto* signalled = std::get_if<Signalled>(&event);
+          if (signalled && signalled->signal == SIGINT) deadline = {};
+        }
+      }
+    };
+    if (quit.orderly) {
+      stay_while([&] { return keeper->unsettled() && supervision_.notice().world.current; });
+      membership_->leave();
     }
+    if (keeper) membership_.reset();
+    stay_while([&] { return keeper->holds_last_copy(); });
+  }
+
+  void await_leavers() {
+    for (; !leavers_.empty(); leavers_.serve(current_time())) idle();
+  }
+
+  void idle() {
+    supervision_.serve(current_time());
+    Poller poller;
+    watch(poller);
+    poller.run(kTickInterval);
+    if (std::exchange(suspending_, false)) suspend();
+    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
   }
 
   void suspend() {
@@ -165,7 +192,6 @@ class Launcher {
             [&](const Say& say) { output_.say(say.text); },
             [&](Quit quit) {
               if (quit.job_over) crew_.spare_detached();
-              if (quit.orderly) membership_->leave();
               quit_ = quit;
             },
         },

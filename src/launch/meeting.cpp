@@ -86,7 +86,9 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
               .shape = meeting.set->set->digest,
               .nodes = NodeMap(nodes),
               .long_pmi_lines = plan.long_pmi_lines,
-              .hosts = hosts_of(plan, nodes)};
+              .hosts = hosts_of(plan, nodes),
+              .view = *meeting.view->view,
+              .latest_view = [link = reader.link] { return link->read_lease().view; }};
   if (const int64_t value = pset_set_committed(meeting.set); value != PSET_NO_VALUE) {
     world.checkpoint = value;
   }

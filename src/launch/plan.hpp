@@ -8,7 +8,7 @@
 
 #include "agreement/entry.hpp"
 #include "base/ids.hpp"
-#include "keep/service.hpp"
+#include "keep/settings.hpp"
 #include "launch/binder.hpp"
 #include "launch/leftovers.hpp"
 #include "launch/machine.hpp"

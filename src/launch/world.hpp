@@ -2,11 +2,13 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "directory/request.hpp"
+#include "directory/view.hpp"
 #include "launch/node_map.hpp"
 
 namespace pset::launch {
@@ -45,6 +47,10 @@ struct World {
   std::vector<std::string> hosts;  // the nodes' names, in their order; none if unknown
   PSET_FIELDS(set, stamp, restarts, checkpoint, shape, nodes, local, in_place, long_pmi_lines, root,
               hosts)
+
+  // The launcher's helpers get neither of these.
+  View view;                          // at its meeting
+  std::function<View()> latest_view;  // for any thread
 
   [[nodiscard]] uint32_t size() const { return in_place ? in_place->size : nodes.size(); }
   [[nodiscard]] bool is_local(uint32_t rank) const {

@@ -1,5 +1,6 @@
 /* A model for --keep that checks every word that it is given. Each world has a random salt, so a
- * word tells which world, step and rank wrote it. It runs until there is a file named `stop`.
+ * word tells which world, step and rank wrote it. It runs until there is a file named `stop`,
+ * and makes no step while there is one named `rest`.
  *
  *   kept BYTES STEP_MS
  *
@@ -88,7 +89,8 @@ static void run_world(uint64_t version, uint64_t kept, unsigned step_ms) {
            version, salt, head[STEP], head[SALT]);
   }
   head[SALT] = salt;
-  while (!greatest(access("stop", F_OK) == 0)) {
+  for (; !greatest(access("stop", F_OK) == 0); usleep(1000 * step_ms)) {
+    if (greatest(access("rest", F_OK) == 0)) continue;
     ++head[STEP];
     for (size_t at = 0; at < count; ++at) words[at] = word_at(head, at);
     if (save("next/head", head, HEAD_WORDS) && save("next/words", words, count)) {
@@ -99,7 +101,6 @@ static void run_world(uint64_t version, uint64_t kept, unsigned step_ms) {
     } else {
       printf("kept: rank %d cannot write %" PRIu64 "\n", rank, head[STEP]);
     }
-    usleep(1000 * step_ms);
   }
 }
 

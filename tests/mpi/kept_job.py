@@ -2,14 +2,19 @@
 
 import contextlib
 import os
+import random
 import re
 import subprocess
+import sys
+import tempfile
 import time
 from pathlib import Path
 
-from launched_job import SETTINGS, LaunchedJob, eventually
+from launched_job import SETTINGS, UNSHARE, LaunchedJob, eventually, ip
+from runs import add_run_options, report, tally
 from transcript import BIN, PATIENCE_S, ROOT, Failed
 
+TRIAL_LINK_MBIT = 100
 BEGAN = r"kept: version (?P<version>\d+) with salt (?P<salt>\w+) " \
         r"begins from step (?P<step>\d+) of (?P<origin>\w+)"
 
@@ -60,6 +65,18 @@ class KeptJob(LaunchedJob):
                        check=True, env=SETTINGS)
         return node
 
+    def replace_node(self, node):
+        node.power_off()
+        spare = self.add_node()
+        eventually(lambda: spare.address in self.pset("log").stdout, "a spare joins")
+        eventually(lambda: self.pset("retire", node.address).returncode == 0, "it retires")
+
+    def live_nodes(self):
+        return [node for node in self.nodes if node.alive]
+
+    def idle_nodes(self):
+        return [node for node in self.live_nodes() if not node.ranks()]
+
     def worlds(self, count=0):
         return self.await_lines(BEGAN, count, unless="WRONG|the job has ended")
 
@@ -96,3 +113,29 @@ class KeptInPlaceJob(KeptJob):
             return found
         node.ranks = members
         return node
+
+
+def run_trials(parser, trial):
+    """A script's main(). Calls `trial(job, program, options, dice)` with a new job for each seed."""
+    parser.add_argument("compiler", nargs="?", help="an mpicc; without one, the MPI library")
+    add_run_options(parser)
+    options = parser.parse_args()
+    if os.getpid() != 1:  # in these namespaces, whatever it starts goes with it
+        os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv])
+    ip("link", "set", "lo", "up")
+
+    def run(seed):
+        name = f"{parser.prog}-{Path(options.compiler or 'in-place').name}-{seed}"
+        with (KeptJob if options.compiler else KeptInPlaceJob)(TRIAL_LINK_MBIT) as job:
+            try:
+                trial(job, program, options, random.Random(seed))
+                (job.folder / "stop").touch()
+                job.finish()
+            except (Failed, OSError, subprocess.CalledProcessError) as failure:
+                return report(name, job, failure, options.logs)
+            return report(name, job, None, options.logs)
+
+    with tempfile.TemporaryDirectory(prefix="pset-") as folder:
+        program = (build_model(options.compiler, Path(folder)) if options.compiler
+                   else KeptInPlaceJob.program)
+        return tally(run, options)

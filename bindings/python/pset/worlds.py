@@ -1,14 +1,21 @@
 """What a process manager and the programs that it starts tell each other."""
 
 from . import _native
-from .errors import require
+from .errors import TimedOut, require
 from .request import Meeting, Outcome, take_meeting
 from .views import Set, View
 
 
-def keep(number: int) -> None:
-    """Under `pset launch --keep`: seals $PSET_KEEP/next as this rank's part of a checkpoint."""
-    require(_native.keep(_native.signed(number, 64)))
+def keep(number: int) -> bool:
+    """Under `pset launch --keep`: seals $PSET_KEEP/next as this rank's part of a checkpoint.
+
+    False if that checkpoint is skipped, since the ranks are too far apart.
+    """
+    try:
+        require(_native.keep(_native.signed(number, 64)))
+    except TimedOut:
+        return False
+    return True
 
 
 def world() -> Meeting:

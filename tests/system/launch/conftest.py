@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, LAYOUT, PATIENCE_S, ROOT, eventually
+from kept_world import RANK, WITH_PSET, Job
 
 # Says what it was told, and waits like the probe does.
 SHELL_RANK = r"""
@@ -69,6 +70,25 @@ def start_world(make_cluster):
         command = ["sh", "-c", script] if program is None else program
         return World(make_cluster(), command, flags, layout, **options)
     return start
+
+
+@pytest.fixture
+def start_job(start_world):
+    def start(*flags, before="", **variables):
+        return Job(start_world("--keep", "64K", *flags, script=before + RANK,
+                               env=WITH_PSET | {"PSET_KEPT": "an outer job's"} | variables))
+    return start
+
+
+@pytest.fixture
+def preload(tmp_path):
+    """Returns the variables that load C text into every process."""
+    def build(source):
+        shim = tmp_path / "shim.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=source, text=True,
+                       check=True)
+        return {"LD_PRELOAD": str(shim), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    return build
 
 
 @pytest.fixture

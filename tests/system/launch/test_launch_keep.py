@@ -1,81 +1,13 @@
 """pset launch --keep: checkpoints in memory."""
 
 import json
-import os
-import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually, run_pset
-
-WITH_PSET = os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}"}
-
-# Tells what it has found, and then runs each order once.
-RANK = r"""
-printf '{"rank": %s, "pid": %s, "restarts": %s, "home": "%s", "kept": "%s", "found": "%s"}\n' \
-  $PSET_WORLD_RANK $$ $PSET_RESTARTS $PSET_KEEP "${PSET_KEPT-none}/${PSET_CHECKPOINT-none}" \
-  "$(cat $PSET_KEEP/last/deep/state 2>/dev/null)"
-save() {
-  mkdir -p $PSET_KEEP/next/deep
-  echo $PSET_WORLD_RANK of world $PSET_RESTARTS at $1 >$PSET_KEEP/next/deep/state
-  pset keep $1
-}
-count=0
-until [ -e stop ]; do
-  if [ -e order$PSET_RESTARTS.$count ]; then . ./order$PSET_RESTARTS.$count; count=$((count+1)); fi
-  sleep 0.05
-done
-"""
-
-
-class Job:
-    """Six ranks on three nodes. Node 1 keeps node 0's copies, node 2 node 1's, and so round."""
-
-    def __init__(self, world):
-        self.world = world
-        self.cluster = world.cluster
-        self.ranks = world.ranks()
-        self._orders = 0
-
-    def order(self, script):
-        (draft := self.cluster.folder / "draft").write_text(script)
-        draft.rename(draft.with_name(f"order{self.ranks[0]['restarts']}.{self._orders}"))
-        self._orders += 1
-
-    def await_log(self, text, count=1):
-        eventually(lambda: self.cluster.pset("log", "--all").stdout.count(text) >= count)
-
-    def commit(self, number):
-        text = f"committed checkpoint {number} in memory"
-        before = self.cluster.pset("log", "--all").stdout.count(text)
-        self.order(f"save {number}")
-        self.await_log(text, before + 1)
-
-    def next_world(self, size=6):
-        self.ranks = self.world.ranks(self.ranks[0]["restarts"] + 1, size)
-        self._orders = 0
-        return [(rank["kept"], rank["found"]) for rank in self.ranks]
-
-    def crash(self):
-        os.kill(self.ranks[3]["pid"], signal.SIGKILL)
-        return self.next_world()
-
-    def parts_on(self, node):
-        return sorted(Path(self.ranks[2 * node]["home"]).parents[1].glob("part.*"))
-
-
-def restored(number, world=0):
-    return [(f"{number}/none", f"{rank} of world {world} at {number}") for rank in range(6)]
-
-
-@pytest.fixture
-def start_job(start_world):
-    def start(*flags):
-        return Job(start_world("--keep", "64K", *flags, script=RANK,
-                               env=WITH_PSET | {"PSET_KEPT": "an outer job's"}))
-    return start
+from kept_world import WITH_PSET, restored
 
 
 def test_a_ranks_files_follow_it_to_a_spare_and_get_a_second_copy_again(start_job):
@@ -121,15 +53,26 @@ int rename(const char* from, const char* to) {
   return renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
 """
+# Root then needs the right to write, like any user.
+NO_OVERRIDE = """
+#include <linux/capability.h>
+#include <sys/prctl.h>
+__attribute__((constructor)) static void drop(void) { prctl(PR_CAPBSET_DROP, CAP_DAC_OVERRIDE); }
+"""
+# As with fs.leases-enable=0.
+NO_LEASES = """
+#include <errno.h>
+#include <linux/fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fcntl(int file, int command, long argument) {
+  return command == F_SETLEASE ? errno = EINVAL, -1 : syscall(SYS_fcntl, file, command, argument);
+}
+"""
 
 
-def test_a_long_seal_is_copied_whole_and_holds_up_no_other_rank_and_no_restart(start_world,
-                                                                               tmp_path):
-    shim = tmp_path / "rename.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=BLOCKING_RENAME,
-                   text=True, check=True)
-    job = Job(start_world("--keep", "64K", script=RANK, env=WITH_PSET | {
-        "LD_PRELOAD": str(shim), "ASAN_OPTIONS": "verify_asan_link_order=0"}))
+def test_a_long_seal_is_copied_whole_and_holds_up_no_other_rank_and_no_restart(start_job, preload):
+    job = start_job(**preload(BLOCKING_RENAME))
     renaming = job.cluster.folder / "renaming"
 
     def seal_slowly(number):
@@ -154,7 +97,7 @@ def test_when_both_copies_go_all_ranks_fall_back_to_disk_and_the_log_says_why(st
     job.world.lose_node(0)
     job.world.lose_node(1)
     assert job.next_world() == 6 * [("none/7", "")]
-    why = "without checkpoint 10 in memory: no node of the world has a sound copy for ranks 0-1"
+    why = "without checkpoint 10 in memory: no live node has a sound copy for ranks 0-1"
     eventually(lambda: why in job.cluster.pset("log").stdout)
     job.cluster.pset("report", "--output", page := job.cluster.folder / "report.html")
     assert why + "; further work lost" in page.read_text()
@@ -316,26 +259,86 @@ def test_a_seal_outside_a_rank_says_what_is_missing():
     assert done.returncode != 0 and "launch --keep" in json.dumps(json.loads(done.stdout))
 
 
-def test_a_checkpoint_in_memory_lets_a_planned_drain_go_ahead(start_world):
-    world = start_world("--keep", "1M", "--spare-nodes", 1, env=WITH_PSET,
-                        script="trap 'save 7' USR1" + RANK)
-    world.ranks()
-    eventually(lambda: world.cluster.status()["spares"] == 2)
-    world.cluster.json("drain", 1, "--after-checkpoint", "--signal", "USR1")
-    assert {rank["kept"] for rank in world.ranks(restarts=1)} == {"7/none"}
-    world.finish()
+def test_ranks_that_change_places_in_a_set_do_not_get_each_others_files(start_job):
+    job = start_job()
+    job.cluster.json("publish", "create", "ice", "ocean/0-1")
+    job.crash()
+    job.commit(10)
+    job.cluster.json("publish", "remove", "ice", "ocean/0")
+    job.cluster.json("publish", "add", "ice", "ocean/0")
+    assert job.crash() == 6 * [("none/none", "")]
 
 
-@pytest.mark.parametrize("nodes, move, size", [
-    (1, "drain 0", 6), (3, "drain 1-2", 6), (3, "publish remove atmosphere atmosphere/1", 5)])
-def test_a_planned_move_that_would_lose_the_memory_waits_for_the_disk(start_world, nodes, move,
-                                                                      size):
-    job = Job(start_world("--keep", "1M", "--nodes", nodes, "--spare-nodes", 2, env=WITH_PSET,
-                          script="trap 'save 7' USR1" + RANK))
-    eventually(lambda: job.cluster.status()["spares"] == 12 // nodes)
-    mover = job.cluster.start([BIN / "pset", *move.split(), "--dir", job.cluster.dir,
-                               "--after-checkpoint", "--signal", "USR1"], stderr=subprocess.PIPE)
-    assert "waits for one on disk" in mover.stderr.readline()
-    job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8; save 9")
-    assert mover.wait(PATIENCE_S) == 0
-    assert job.next_world(size) == size * [("none/8", "")]
+@pytest.mark.parametrize("sealed_again", [False, True])
+def test_a_set_that_is_made_while_the_world_runs_counts_as_of_the_seal(start_job, sealed_again):
+    job = start_job()
+    job.cluster.json("publish", "create", "ice", "ocean/0")
+    job.commit(10)
+    job.cluster.json("publish", "replace", "ice", 0, "ocean/1")
+    if sealed_again:
+        job.commit(20)
+    assert job.crash() == (restored(20) if sealed_again else 6 * [("none/none", "")])
+
+
+def test_the_deletion_of_a_side_set_costs_no_checkpoint(start_job):
+    job = start_job()
+    job.cluster.json("publish", "create", "early", "ocean/0", "create", "late", "ocean/1")
+    job.crash()
+    job.cluster.json("publish", "delete", "early")
+    job.commit(10)
+    job.cluster.json("publish", "delete", "late")
+    assert job.crash() == restored(10, world=1)
+
+
+def test_a_checkpoint_is_withheld_only_if_the_disks_is_later_and_greater(start_job):
+    job = start_job()
+    job.order("pset checkpoint 50")
+    job.commit(10)
+    assert {kept for kept, _ in job.crash()} == {"10/50"}
+    job.order("[ $PSET_WORLD_RANK != 0 ] || { save 20; pset checkpoint 60; }")
+    job.await_log("committed checkpoint 60")
+    job.order("[ $PSET_WORLD_RANK = 0 ] || save 20")
+    job.await_log("committed checkpoint 20")
+    assert job.crash() == 6 * [("none/60", "")]
+    job.await_log("checkpoint 60 on disk is newer")
+
+
+def test_a_seal_that_is_skipped_says_so(start_job):
+    job = start_job()
+    job.order(f"""[ $PSET_WORLD_RANK != 0 ] || {{ save 10; save 20
+        echo skipped: $? $({sys.executable} -c 'import pset; print(pset.keep(30))') \\
+          [$(ls $PSET_KEEP/next)]; }}""")
+    eventually(lambda: "skipped" in job.world.output.read_text())
+    assert "skipped: 75 False []" in job.world.output.read_text()
+
+
+def test_ranks_may_move_their_files_out_of_last_and_seal_them_again(start_job):
+    job = start_job("--nodes", 1)
+    job.commit(10)
+    job.crash()
+    job.order("mv $PSET_KEEP/last/deep $PSET_KEEP/next && echo moved")
+    eventually(lambda: job.world.output.read_text().count("moved") == 6)
+    assert job.crash() == restored(10)
+    job.order("mv $PSET_KEEP/last/deep $PSET_KEEP/next && pset keep 20")
+    job.await_log("committed checkpoint 20")
+
+
+def test_a_read_only_folder_is_sealed_and_leaves_nothing_behind(start_job, preload):
+    job = start_job(**preload(NO_OVERRIDE))
+    lock = "mkdir $PSET_KEEP/next/tables; touch $PSET_KEEP/next/tables/grid; " \
+           "chmod 555 $PSET_KEEP/next/tables; echo locked"
+    job.order(lock)
+    job.commit(10)
+    assert job.crash() == restored(10)
+    job.order(lock)
+    eventually(lambda: job.world.output.read_text().count("locked") == 12)
+    job.world.finish()
+    assert not Path(job.ranks[0]["home"]).parents[2].exists()
+
+
+def test_a_file_that_may_be_open_is_not_sealed(start_job, preload):
+    job = start_job(**preload(NO_LEASES))
+    job.order("save 10 5>$PSET_KEEP/next/more; echo status $?")
+    eventually(lambda: job.world.output.read_text().count("status") == 6)
+    assert "status 0" not in job.world.output.read_text()
+    job.await_error("cannot take a lease")

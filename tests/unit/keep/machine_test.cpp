@@ -56,6 +56,34 @@ TEST(KeepSimulation, TheLossOfAnyRackIsSurvivedAtAnyMoment) {
   }
 }
 
+TEST(KeepSimulation, AWorldThatMovesWholeFetchesFromTheNodesThatItHasLeft) {
+  Simulation job(1, {});
+  job.run_for(1s);
+  job.drain({0, 1, 2, 3});
+  job.run_for(1s);
+  EXPECT_EQ(job.tally().restores, 1);
+}
+
+TEST(KeepSimulation, ANodeThatCannotFetchGivesWay) {
+  Simulation job(1, {});
+  job.run_for(1s);
+  job.full = {4};
+  job.replace({0});
+  job.run_for(10s);
+  EXPECT_EQ(job.tally().swaps, 1);
+  EXPECT_EQ(job.tally().restores, 1);
+}
+
+TEST(KeepSimulation, ALossIsLoggedOnlyOnceTheSilentHoldersHaveHadTheirTime) {
+  Simulation job(1, {});
+  job.run_for(1s);
+  job.replace({0, 2});
+  job.run_for(8s);
+  EXPECT_EQ(job.tally().losses, 0);
+  job.run_for(3s);
+  EXPECT_EQ(job.tally().losses, 1);
+}
+
 TEST(KeepSimulation, ANodeHoldsFourCheckpointsAtMostThoughBuddiesChange) {
   Simulation job(1, {.nodes = 7, .slots = 3, .rack_size = 2});
   for (uint32_t fault = 0; fault < 50; ++fault) {
@@ -103,7 +131,7 @@ class OneNode : public testing::Test {
     machine_.transferred(take<Copy>().at(0).part, 1);
   }
 
-  Machine machine_{{{"all", Version(1)}, 2, {0, 1}}, {}};
+  Machine machine_{{{"all", Version(1)}, 2, {0, 1}}, {}, [](const Part& /*part*/) { return true; }};
 };
 
 TEST_F(OneNode, NumbersMustRise) {

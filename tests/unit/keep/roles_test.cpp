@@ -1,51 +1,34 @@
-#include <gtest/gtest.h>
+#include "keep/roles.hpp"
 
-#include "keep/placement.hpp"
+#include <gtest/gtest.h>
 
 namespace pset::keep {
 namespace {
 
-constexpr uint32_t kNodes = 8;
-constexpr uint64_t kWorld = 100;
+enum Name : uint8_t { kWorld, kIce, kLand };
 
-// Each node has one rank. That is in the world's set, and in one that has the rank's number.
-class KeptRoles : public testing::Test {
- protected:
-  KeptRoles() {
-    for (uint32_t rank = 0; rank < kNodes; ++rank)
-      nodes_.push_back(
-          {.ranks = {{rank, 1, 1}}, .roles = {{kWorld, 1U << rank}, {rank, 1U << rank}}});
-    for (uint32_t rank = 0; rank < kNodes; ++rank)
-      nodes_[rank].held_roles = place(nodes_, {rank}, kNodes).roles;
-    for (uint32_t rank = 0; rank < kNodes; ++rank) {
-      nodes_[rank].last = MemoryCheckpoint{.ranks = kNodes};
-      nodes_[rank].held = {{rank % (kNodes / 2), 2, kNodes / 2}};
-    }
-  }
+const Role kOfIce{.places = {{kWorld, 5}, {kIce, 1}}, .sets = {kWorld, kIce}};
 
-  void replace(uint32_t node) {
-    nodes_[node] = {.ranks = nodes_[node].ranks, .roles = nodes_[node].roles};
-  }
-  [[nodiscard]] std::string loss() const { return place(nodes_, {0}, kNodes).loss; }
-
-  std::vector<Inventory> nodes_;
-};
-
-TEST_F(KeptRoles, OutliveASpareAndANewSet) {
-  replace(3);
-  nodes_[1].roles[kNodes] = 2;
-  EXPECT_TRUE(place(nodes_, {0}, kNodes).last);
-  EXPECT_EQ(loss(), "");
+TEST(KeptRoles, OutliveTheMakingAndTheDeletingOfASet) {
+  const Role plain{.places = {{kWorld, 5}}, .sets = {kWorld}};
+  EXPECT_TRUE(fits(plain, kOfIce));
+  EXPECT_TRUE(fits(kOfIce, plain));
+  EXPECT_TRUE(fits(kOfIce, {.places = {{kWorld, 5}}, .sets = {kWorld, kLand}}));
 }
 
-TEST_F(KeptRoles, OfALostNodeAreKnownToItsBuddy) {
-  replace(3);
-  nodes_[3].roles.erase(3);
-  EXPECT_EQ(loss(), "ranks of the world have changed their sets");
+TEST(KeptRoles, ChangeWhenARankEntersOrLeavesASet) {
+  const Role outside{.places = {{kWorld, 5}}, .sets = {kWorld, kIce}};
+  EXPECT_FALSE(fits(outside, kOfIce));
+  EXPECT_FALSE(fits(kOfIce, outside));
 }
 
-TEST_F(KeptRoles, AreOnlyThoseOfANodesOwnRanksAndItsGuests) {
-  EXPECT_EQ(place(nodes_, {1}, kNodes).roles, (Roles{{1, 2}, {5, 32}, {kWorld, 255}}));
+TEST(KeptRoles, ChangeWithThePlaceInASetAndWithTheProgram) {
+  EXPECT_FALSE(fits(kOfIce, {0, {{kWorld, 5}, {kIce, 0}}, kOfIce.sets}));
+  EXPECT_FALSE(fits(kOfIce, {1, kOfIce.places, kOfIce.sets}));
+}
+
+TEST(KeptRoles, ChangeWhenANewSetTakesTheRankOfOneThatHasGone) {
+  EXPECT_FALSE(fits(kOfIce, {.places = {{kWorld, 5}, {kLand, 1}}, .sets = {kWorld, kLand}}));
 }
 
 }  // namespace

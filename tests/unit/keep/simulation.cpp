@@ -36,7 +36,8 @@ void Simulation::begin_world() {
   fences_.assign(2, {});
   restored_.clear();
   holders_.clear();
-  fetch_failed_ = false;
+  last_copy_damaged_ = false;
+  for (const uint32_t node : places_) nodes_[node].alive = true;
   steps_.assign(places_.size() * shape_.slots, 0);
   due_ = log_ && is_restorable() ? std::optional(log_->id) : std::nullopt;
   uint32_t first = 0;
@@ -49,7 +50,8 @@ void Simulation::begin_world() {
                 node.rack};
     std::iota(world.ranks.begin(), world.ranks.end(), std::exchange(first, first + shape_.slots));
     node.machine =
-        std::make_unique<Machine>(world, node.machine ? node.machine->holdings() : Holdings());
+        std::make_unique<Machine>(world, node.machine ? node.machine->holdings() : Holdings(),
+                                  [](const Part& /*part*/) { return true; });
     node.fences = node.messages = 0;
     for (const auto& [part, bytes] : node.memory) holders_[part].insert(id);
     tell(id, [this](Machine& machine) { machine.recalled(log_); });
@@ -59,15 +61,20 @@ void Simulation::begin_world() {
 bool Simulation::is_restorable() const {
   if (!log_ || log_->fate != Fate::kCommitted || log_->ranks != steps_.size()) return false;
   std::set<uint32_t> ranks;
-  for (const uint32_t node : places_) {
-    for (const auto& [part, bytes] : nodes_[node].memory) {
-      if (part.id == log_->id && bytes == bytes_of(part)) ranks.insert(part.rank);
+  for (const Node& node : nodes_) {
+    for (const auto& [part, bytes] : node.memory) {
+      if (node.alive && part.id == log_->id && bytes == bytes_of(part)) ranks.insert(part.rank);
     }
   }
   return ranks.size() == steps_.size();
 }
 
 void Simulation::replace(const std::vector<uint32_t>& places) {
+  for (const uint32_t place : places) nodes_[places_[place]].alive = false;
+  drain(places);
+}
+
+void Simulation::drain(const std::vector<uint32_t>& places) {
   for (const uint32_t place : places) places_[place] = add_node();
   begin_world();
 }
@@ -75,7 +82,7 @@ void Simulation::replace(const std::vector<uint32_t>& places) {
 void Simulation::strike() {
   const uint32_t place = draws_.below(places_.size());
   const uint32_t any_node = draws_.below(nodes_.size());
-  switch (draws_.below(8)) {
+  switch (draws_.below(10)) {
     case 0:
       return replace({place, static_cast<uint32_t>(draws_.below(places_.size()))});
     case 1:  // it wakes with all that it held, or else two nodes change places
@@ -89,9 +96,15 @@ void Simulation::strike() {
       for (auto& [part, bytes] : nodes_[any_node].memory) {
         if (nodes_[any_node].machine->checksum_of(part) && draws_.below(2) == 0) ++bytes;
       }
+      last_copy_damaged_ = last_copy_damaged_ || !is_restorable();
       return;
     case 4:
       return restart();
+    case 5:
+      return drain({place, static_cast<uint32_t>(draws_.below(places_.size()))});
+    case 6:  // and its buddy, if there are no racks
+      nodes_[places_[place]].alive = false;
+      return drain({place, static_cast<uint32_t>((place + places_.size() / 2) % places_.size())});
     default:
       return replace({place});
   }
@@ -151,16 +164,18 @@ void Simulation::run_rank(uint32_t node, uint32_t rank) {
 }
 
 Result<Checksum> Simulation::carry(uint32_t from, uint32_t to, const Part& part) {
+  // Only a second copy that is made again can be overtaken by a commit.
+  if (log_ && part.id < log_->id) return fail(PSET_SUPERSEDED, "it came too late");
   require(nodes_[from].memory.contains(part), "a part was dropped while it was needed");
   const Checksum bytes = nodes_[from].memory[part];
   Machine& receiver = *nodes_[to].machine;
   if (flakes() || bytes != nodes_[from].machine->checksum_of(part).value_or(bytes))
     return fail(PSET_UNREACHABLE, "it broke");
+  if (full.contains(to) && to != from) return fail(PSET_SYSTEM_ERROR, "its memory is full");
   require(receiver.wants(version_, part), "a needed part was refused");
   nodes_[to].memory[part] = bytes;
   holders_[part].insert(to);
   receiver.received(part, bytes);
-  if (flakes()) return fail(PSET_UNREACHABLE, "the receipt was lost");
   return bytes;
 }
 
@@ -176,16 +191,41 @@ void Simulation::on(uint32_t node, const Give& give) {
 
 void Simulation::on(uint32_t node, const Verify& verify) {
   const Checksum bytes = nodes_[node].memory.at(verify.part);
-  if (bytes != bytes_of(verify.part) && !is_restorable()) due_.reset();
   tell(node, [=](Machine& machine) { machine.verified(verify.part, bytes); });
 }
 
 void Simulation::on(uint32_t node, const Fetch& fetch) {
   ++tally_.fetches;
   tell(node, [=, this](Machine& machine) {
-    const Result<Checksum> fetched = carry(fetch.from.value, node, fetch.part);
-    fetch_failed_ = fetch_failed_ || !fetched;
-    machine.transferred(fetch.part, fetched);
+    const std::map<Part, Checksum>& memory = nodes_[fetch.from.value].memory;
+    const bool sound = memory.contains(fetch.part) && memory.at(fetch.part) == bytes_of(fetch.part);
+    machine.transferred(fetch.part, sound ? carry(fetch.from.value, node, fetch.part)
+                                          : fail(PSET_NOT_FOUND, "it has no sound copy"));
+  });
+}
+
+// A live launcher may have no process for a moment.
+void Simulation::on(uint32_t node, const Survey& /*survey*/) {
+  std::vector<Peer> peers;
+  peers.reserve(nodes_.size());
+  for (const Node& each : nodes_) peers.push_back({Address(peers.size()), each.alive && !flakes()});
+  tell(node, [=](Machine& machine) { machine.surveyed(peers); });
+}
+
+void Simulation::on(uint32_t node, const Ask& ask) {
+  const Node& asked = nodes_[ask.peer.value];
+  Result<Runs> held;
+  for (const auto& [part, bytes] : asked.memory) {
+    if (part.id == ask.id) append(*held, part.rank);
+  }
+  if (!asked.alive || flakes()) held = fail(PSET_UNREACHABLE, "it does not answer");
+  tell(node, [=](Machine& machine) { machine.answered(ask.peer, held); });
+}
+
+void Simulation::on(uint32_t node, const GiveWay& /*give_way*/) {
+  later(kLongestDelay, [=, this] {
+    ++tally_.swaps;
+    drain({static_cast<uint32_t>(std::ranges::find(places_, node) - places_.begin())});
   });
 }
 
@@ -194,7 +234,8 @@ void Simulation::on(uint32_t node, const Copy& copy) {
     const uint32_t to = copy.to.value_or(Address(node)).value;
     if (copy.verdict) nodes_[to].machine->learn(*copy.verdict);
     flush(to);
-    machine.transferred(copy.part, carry(node, to, copy.part));
+    const Result<Checksum> carried = carry(node, to, copy.part);
+    machine.transferred(copy.part, flakes() ? fail(PSET_UNREACHABLE, "no receipt came") : carried);
   });
 }
 
@@ -222,15 +263,17 @@ void Simulation::on(uint32_t node, const Send& send) {
 }
 
 void Simulation::on(uint32_t node, const Drop& drop) {
-  require(nodes_[node].memory.erase(drop.part) == 1, "a part was dropped twice");
+  const auto dropped = nodes_[node].memory.extract(drop.part);
+  require(!dropped.empty(), "a part was dropped twice");
   holders_[drop.part].erase(node);
-  if (!log_ || drop.part.id != log_->id || !due_ || fetch_failed_) return;
-  if (log_->id.version != version_ && restored_.empty()) return;  // it has failed its check
+  if (!log_ || drop.part.id != log_->id || !due_ || last_copy_damaged_) return;
+  if (dropped.mapped() != bytes_of(drop.part)) return;
   require(holders_[drop.part].size() >= 2, "a needed copy of the committed checkpoint was dropped");
 }
 
 void Simulation::on(uint32_t node, const StartRanks& start) {
-  require(start.last == due_ || (!start.last && fetch_failed_), "the wrong checkpoint came back");
+  require(start.last == due_ || (!start.last && last_copy_damaged_),
+          "the wrong checkpoint came back");
   tally_.restores += restored_.insert(start.last).second && start.last;
   require(restored_.size() == 1, "ranks of one world were given different checkpoints");
   const Machine& machine = *nodes_[node].machine;
@@ -254,7 +297,7 @@ void Simulation::on(uint32_t node, const Seal& seal) {
 
 void Simulation::on(uint32_t node, const Skip& skip) {
   ++tally_.skips;
-  run_rank(node, skip.rank);
+  run_rank(node, skip.part.rank);
 }
 
 void Simulation::on(uint32_t /*node*/, const Committed& committed) {

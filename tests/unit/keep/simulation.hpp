@@ -25,6 +25,7 @@ class Simulation {
     uint64_t restores = 0;
     uint64_t fetches = 0;
     uint64_t skips = 0;
+    uint64_t swaps = 0;
     size_t most_given_bytes = 0;  // by one node to one fence
     size_t most_parts = 0;        // on one node
     size_t most_messages = 0;     // sent by one node in one world
@@ -42,8 +43,13 @@ class Simulation {
   // These end the world, and begin the next. A new node takes the ranks of each that is lost.
   void restart() { begin_world(); }
   void replace(const std::vector<uint32_t>& places);
+  // The same, but their launchers live on outside the world.
+  void drain(const std::vector<uint32_t>& places);
   // One of those, a node that wakes, a change of size, or damage to a part.
   void strike();
+
+  // These nodes take no copy. They are numbered in the order in which they come.
+  std::set<uint32_t> full;
 
   [[nodiscard]] const Tally& tally() const { return tally_; }
 
@@ -54,6 +60,7 @@ class Simulation {
     std::unique_ptr<Machine> machine;
     size_t fences = 0;
     size_t messages = 0;
+    bool alive = true;
   };
 
   uint32_t add_node();
@@ -70,6 +77,9 @@ class Simulation {
   void on(uint32_t node, const Give& give);
   void on(uint32_t node, const Verify& verify);
   void on(uint32_t node, const Fetch& fetch);
+  void on(uint32_t node, const Survey& survey);
+  void on(uint32_t node, const Ask& ask);
+  void on(uint32_t node, const GiveWay& give_way);
   void on(uint32_t node, const Copy& copy);
   void on(uint32_t node, const Record& record);
   void on(uint32_t node, const Send& send);
@@ -92,8 +102,8 @@ class Simulation {
 
   // Of the present world.
   std::vector<std::vector<std::string>> fences_;
-  std::optional<CheckpointId> due_;  // what it must restore, unless a fetch fails
-  bool fetch_failed_ = false;
+  std::optional<CheckpointId> due_;  // what it must restore, unless the next is set
+  bool last_copy_damaged_ = false;
   std::map<Part, std::set<uint32_t>> holders_;
   std::set<std::optional<CheckpointId>> restored_;
   std::vector<int64_t> steps_;  // by rank

@@ -1,11 +1,14 @@
 #include "keep/transfer.hpp"
 
+#include <netinet/in.h>
 #include <poll.h>
-#include <sys/socket.h>
+#include <sys/resource.h>
 
 #include <future>
 
+#include "base/address.hpp"
 #include "keep/folder.hpp"
+#include "keep/server.hpp"
 #include "support/results.hpp"
 #include "support/scratch.hpp"
 
@@ -33,9 +36,11 @@ class Folders : public testing::Test {
     });
     pollfd called{listener.socket.get(), POLLIN};
     poll(&called, 1, -1);
-    Descriptor socket(accept4(listener.socket.get(), nullptr, nullptr, SOCK_NONBLOCK));
-    return Link::accept({listener.address, derive_key("key")}, std::move(socket), -1)
-        .and_then([&](Link link) { return receive_folder(link, to_); });
+    Link link =
+        Link::accept({listener.address, derive_key("key")}, accept_from(listener.socket), -1);
+    Result<bool> proven = false;
+    while (proven == false) proven = link.greet();
+    return proven.and_then([&](bool /*yes*/) { return receive_folder(link, to_); });
   }
 
   static Checksum checksum_of(const fs::path& folder) {
@@ -98,6 +103,58 @@ TEST_F(Folders, CannotBeSealedTooLargeOrOpenOrWithLinks) {
   open.close();
   fs::create_symlink("open", from_ / "link");
   EXPECT_ERROR(list_finished(from_, large_.size()), "neither a file nor a folder");
+}
+
+TEST_F(Folders, StayAsTheyWereIfASealFailsHalfWay) {
+  const Listing listing = must(list_finished(from_, large_.size()));
+  fs::remove(from_ / "nothing");
+  EXPECT_ERROR(move_files(listing, from_, to_), "cannot seal");
+  EXPECT_EQ(scratch_.read("from/deep/a b"), large_);
+  EXPECT_FALSE(fs::exists(to_));
+}
+
+TEST_F(Folders, StayWholeIfALinkedFileIsMovedIntoTheNextSeal) {
+  const Checksum sealed = checksum_of(from_);
+  must(link_files(from_, to_));
+  const fs::path next = scratch_.path() / "next";
+  fs::rename(to_ / "deep", next);
+  EXPECT_EQ(checksum_of(from_), sealed);
+  EXPECT_EQ(must(list_finished(next, large_.size(), from_)).bytes(), large_.size());
+  fs::create_hard_link(next / "a b", to_ / "again");
+  EXPECT_ERROR(list_finished(next, large_.size(), from_), "is a hard link");
+}
+
+TEST_F(Folders, AreNotTakenForDamagedWhenDescriptorsRunOut) {
+  const auto read = [&] {
+    return read_folder(from_, [](std::string_view /*piece*/) { return Result<>(); });
+  };
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  const Result<Checksum> starved = read();
+  setrlimit(RLIMIT_NOFILE, &usual);
+  ASSERT_FALSE(starved);
+  EXPECT_FALSE(is_damage(starved.error()));
+  fs::remove_all(from_);
+  EXPECT_TRUE(is_damage(read().error()));
+}
+
+TEST(KeepServer, AnswersAPeerWhileStrangersHoldMoreConnectionsThanItAllows) {
+  Listener listener = must(listen_on(kLoopback));
+  const Identity identity{listener.address, derive_key("key")};
+  Store store("unused");
+  store.add({{}, 7}, {.checksum = 1});
+  Server server(identity, std::move(listener.socket), store, {});
+  must(server.start());
+  const sockaddr_in to{AF_INET, htons(port_of(identity.address)), {htonl(kLoopback)}};
+  std::vector<Descriptor> strangers;
+  while (strangers.size() < Server::kMostUnproven + 20) {
+    const int stranger = strangers.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+    ASSERT_EQ(connect(stranger, reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+    ::send(stranger, "p", strangers.size() % 2, MSG_NOSIGNAL);
+  }
+  EXPECT_EQ(format_ranges(must(ask(identity, identity.address, {}, -1)).ranks), "7");
 }
 
 TEST(Listing, CannotNameAFileOutsideItsFolder) {

@@ -1,0 +1,51 @@
+#include "keep/store.hpp"
+
+namespace pset::keep {
+
+std::filesystem::path Store::path_of(const Part& part) const {
+  return root_ / fmt::format("part.{}.{}.{}", part.id.version.value, part.id.number, part.rank);
+}
+
+std::filesystem::path Store::new_draft() { return root_ / fmt::format("draft.{}", ++drafts_); }
+
+void Store::add(const Part& part, Entry entry) {
+  const std::lock_guard lock(mutex_);
+  entries_[part] = std::move(entry);
+}
+
+void Store::forget(const Part& part) {
+  const std::lock_guard lock(mutex_);
+  entries_.erase(part);
+}
+
+void Store::set_checksum(const Part& part, std::optional<Checksum> checksum) {
+  const std::lock_guard lock(mutex_);
+  if (entries_.contains(part)) entries_[part].checksum = checksum;
+}
+
+void Store::note_peer(const Part& part, Address peer) {
+  const std::lock_guard lock(mutex_);
+  if (entries_.contains(part)) entries_[part].peers.insert(peer);
+}
+
+Store::Entry Store::find(const Part& part) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.contains(part) ? entries_.at(part) : Entry();
+}
+
+Holdings Store::holdings() const {
+  const std::lock_guard lock(mutex_);
+  Holdings holdings;
+  for (const auto& [part, entry] : entries_) holdings[part] = entry.checksum;
+  return holdings;
+}
+
+Runs Store::ranks_of(CheckpointId id) const {
+  Runs ranks;
+  for (const auto& [part, checksum] : holdings()) {
+    if (part.id == id && checksum) append(ranks, part.rank);
+  }
+  return ranks;
+}
+
+}  // namespace pset::keep

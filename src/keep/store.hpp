@@ -1,0 +1,51 @@
+// The parts in a launcher's memory. They outlive its worlds. Any thread may call any method.
+//
+//   ROOT/part.VERSION.NUMBER.RANK/   a part; it is read only once whole
+//   ROOT/draft.COUNT/                a part that is coming or going
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+#include <set>
+
+#include "keep/effects.hpp"
+#include "keep/roles.hpp"
+
+namespace pset::keep {
+
+class Store {
+ public:
+  struct Entry {
+    std::optional<Checksum> checksum;  // none until it has been read once, or if it is damaged
+    std::vector<Role> roles;           // for any of which its rank may have written it
+    std::set<Address> peers;           // launchers that may have it too
+  };
+
+  explicit Store(std::filesystem::path root) : root_(std::move(root)) {}
+
+  [[nodiscard]] const std::filesystem::path& root() const { return root_; }
+  [[nodiscard]] std::filesystem::path path_of(const Part& part) const;
+  [[nodiscard]] std::filesystem::path new_draft();
+
+  // None of these touches a file.
+  void add(const Part& part, Entry entry);
+  void forget(const Part& part);
+  // These two do nothing to a part that has been forgotten.
+  void set_checksum(const Part& part, std::optional<Checksum> checksum);
+  void note_peer(const Part& part, Address peer);
+
+  // An empty entry if there is no such part.
+  [[nodiscard]] Entry find(const Part& part) const;
+  [[nodiscard]] Holdings holdings() const;
+  // Those whose part of that checkpoint has a checksum.
+  [[nodiscard]] Runs ranks_of(CheckpointId id) const;
+
+ private:
+  const std::filesystem::path root_;
+  std::atomic<uint64_t> drafts_ = 0;
+  mutable std::mutex mutex_;
+  std::map<Part, Entry> entries_;
+};
+
+}  // namespace pset::keep

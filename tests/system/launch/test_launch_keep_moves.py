@@ -1,0 +1,191 @@
+"""A checkpoint in memory outlives moves and passing trouble, while any live node has a copy."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import BIN, PATIENCE_S, eventually, is_running
+from kept_world import RANK, WITH_PSET, Job, restored
+
+import pset
+
+# The launcher of process id P takes no copy while there is a file full.P, and holds one up while
+# there is a file slow.P. It can write none of a world's own files while there is a file brim.P.
+NO_ROOM = """
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+static int is(const char* state) {
+  char name[32];
+  sprintf(name, "%s.%d", state, getpid());
+  const int file = open(name, O_WRONLY);
+  return file >= 0 && write(file, "met", 3) + close(file);
+}
+int mkdir(const char* path, mode_t mode) {
+  while (strstr(path, "/draft.") && is("slow")) usleep(10000);
+  return strstr(path, "/draft.") && is("full") ? errno = ENOSPC, -1 : mkdirat(AT_FDCWD, path, mode);
+}
+int rename(const char* from, const char* to) {
+  if (strstr(from, ".new") && is("brim")) return errno = ENOSPC, -1;
+  return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+"""
+
+
+def mark(job, node, state):
+    """Returns the file. It is empty until the launcher has met that trouble."""
+    (file := job.cluster.folder / f"{state}.{job.world.launcher_pid(node)}").touch()
+    return file
+
+
+@pytest.mark.parametrize("nodes, drained", [(1, "0"), (3, "1-2")])
+def test_drained_nodes_serve_their_copies(start_job, nodes, drained):
+    job = start_job("--nodes", nodes, "--spare-nodes", 2)
+    job.await_spares(12 // nodes)
+    job.commit(10)
+    job.cluster.json("drain", drained)
+    assert job.next_world() == restored(10)
+
+
+def test_a_node_that_fails_its_health_check_serves_the_last_copy(start_job, preload):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, "--health-check", "! test -e $PSET_DIR/sick",
+                    **preload(NO_ROOM))
+    job.await_spares(4)
+    job.commit(10)
+    (job.cluster.node(2) / "sick").touch()
+    slow = [mark(job, node, "slow") for node in (3, 4)]
+    job.world.lose_node(1)
+    job.await_log("its health check")
+    for file in slow:
+        file.unlink()
+    assert job.next_world() == restored(10)
+
+
+def test_a_spare_that_cannot_fetch_gives_way_to_another(start_job, preload):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, **preload(NO_ROOM))
+    job.await_spares(4)
+    job.commit(10)
+    mark(job, 3, "full")
+    job.cluster.json("drain", 4)
+    job.cluster.json("drain", 1)
+    job.cluster.json("drain", "--undo", 4)
+    assert job.next_world() == restored(10)
+    job.await_log("drained, since it can't fetch checkpoint 10")
+
+
+def test_the_world_waits_for_the_only_spare_to_have_room_and_says_so(start_job, preload):
+    job = start_job("--nodes", 3, "--spare-nodes", 1, **preload(NO_ROOM))
+    job.await_spares(2)
+    job.commit(10)
+    full = mark(job, 3, "full")
+    job.world.lose_node(1)
+    job.await_error("the world waits for this node or a spare in its place")
+    full.unlink()
+    assert job.next_world() == restored(10)
+
+
+def test_a_second_copy_that_failed_is_made_later(start_job, preload):
+    job = start_job("--nodes", 3, "--spare-nodes", 1, **preload(NO_ROOM))
+    job.await_spares(2)
+    job.commit(10)
+    (job.parts_on(1)[0] / "deep/state").unlink()
+    full = mark(job, 1, "full")
+    assert job.crash() == restored(10)
+    job.await_error("lacks a second copy")
+    full.unlink()
+    job.await_error("have a second copy again")
+    job.world.lose_node(0)
+    assert job.next_world() == restored(10)
+
+
+def test_a_launcher_whose_memory_is_full_at_a_restart_waits_for_room(start_job, preload):
+    job = start_job("--nodes", 1, **preload(NO_ROOM))
+    job.commit(10)
+    brim = mark(job, 0, "brim")
+    job.cluster.json("restart")
+    eventually(brim.read_text)
+    brim.unlink()
+    assert job.next_world() == restored(10)
+
+
+def test_launchers_that_are_asked_to_leave_hand_over_the_last_copies(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, "--grace", "10m")
+    job.await_spares(4)
+    job.commit(10)
+    leaving = [job.world.launcher_pid(node) for node in (1, 2)]
+    for pid in leaving:
+        os.kill(pid, signal.SIGTERM)
+    assert job.next_world() == restored(10)
+    eventually(lambda: not any(map(is_running, leaving)))
+
+
+def test_a_launcher_that_is_asked_to_leave_stays_for_the_commit_of_its_seals(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 1, "--grace", "10m",
+                    before="trap 'save 20; exit' TERM")
+    job.await_spares(2)
+    job.commit(10)
+    os.kill(job.world.launcher_pid(2), signal.SIGTERM)
+    eventually(lambda: not any(is_running(rank["pid"]) for rank in job.ranks[4:]))
+    job.order("save 20")
+    assert job.next_world() == restored(20)
+
+
+def test_a_checkpoint_in_memory_lets_a_planned_drain_go_ahead(start_world):
+    world = start_world("--keep", "1M", "--spare-nodes", 1, env=WITH_PSET,
+                        script="trap 'save 7' USR1" + RANK)
+    world.ranks()
+    eventually(lambda: world.cluster.status()["spares"] == 2)
+    world.cluster.json("drain", 1, "--after-checkpoint", "--signal", "USR1")
+    assert {rank["kept"] for rank in world.ranks(restarts=1)} == {"7/none"}
+    world.finish()
+
+
+@pytest.mark.parametrize("nodes, move, size", [
+    (1, "drain 0", 6), (3, "drain 1-2", 6), (3, "publish remove atmosphere atmosphere/1", 5)])
+def test_a_planned_move_that_would_lose_the_memory_waits_for_the_disk(start_world, nodes, move,
+                                                                      size):
+    job = Job(start_world("--keep", "1M", "--nodes", nodes, "--spare-nodes", 2, env=WITH_PSET,
+                          script="trap 'save 7' USR1" + RANK))
+    eventually(lambda: job.cluster.status()["spares"] == 12 // nodes)
+    mover = job.cluster.start([BIN / "pset", *move.split(), "--dir", job.cluster.dir,
+                               "--after-checkpoint", "--signal", "USR1"], stderr=subprocess.PIPE)
+    assert "waits for one on disk" in mover.stderr.readline()
+    job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8; save 9")
+    assert mover.wait(PATIENCE_S) == 0
+    assert job.next_world(size) == size * [("none/8", "")]
+
+
+def start_drain(job, nodes):
+    return job.cluster.start_pset("drain", nodes, "--after-checkpoint", "--signal", "USR1")
+
+
+def test_two_planned_drains_do_not_act_on_one_commit(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, before="trap : USR1")
+    job.await_spares(4)
+    first, second = start_drain(job, 1), start_drain(job, 2)
+    job.await_log("SIGUSR1", 2)
+    second.send_signal(signal.SIGSTOP)
+    job.commit(7)
+    assert first.wait(PATIENCE_S) == 0
+    second.send_signal(signal.SIGCONT)
+    assert "waits for the next checkpoint" in second.stderr.readline()
+    assert job.next_world() == restored(7)
+    job.await_log("SIGUSR1", 3)
+    job.commit(8)
+    assert second.wait(PATIENCE_S) == 0
+    assert job.next_world() == restored(8, world=1)
+
+
+def test_a_planned_drain_does_not_take_another_sets_commit_for_the_worlds(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, before="trap : USR1")
+    job.await_spares(4)
+    drain = start_drain(job, "1-2")
+    job.await_log("SIGUSR1")
+    with pset.attach(directory=job.cluster.node(0), role=pset.Role.OBSERVER) as observer:
+        observer.commit("ocean", 1, 99)
+    job.commit(7)
+    assert "waits for one on disk" in drain.stderr.readline()
