@@ -153,8 +153,12 @@ Result call(Function function, Arguments... arguments) {
 
 }  // namespace detail
 
-// Seals $PSET_KEEP/next as this rank's part of a checkpoint.
-inline void keep(int64_t number) { detail::check(pset_keep(number)); }
+// Seals $PSET_KEEP/next as this rank's part of a checkpoint. False if that one is skipped.
+inline bool keep(int64_t number) {
+  const pset_status status = pset_keep(number);
+  if (status != PSET_TIMED_OUT) detail::check(status);
+  return status == PSET_OK;
+}
 
 // The meeting that made this program's MPI world.
 inline Result world() { return detail::call(pset_world); }

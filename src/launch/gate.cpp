@@ -4,10 +4,14 @@
 
 namespace pset::launch {
 
+// A launcher that left for lack of room would take its checkpoints in memory along.
+constexpr Duration kTimeForRoom = std::chrono::seconds(6);
+
 void Gate::begin(const World& world, const StartRanks& start, Time now) {
   cancel();
   step_ = Step::kPause;
   paused_until_ = now + start.pause;
+  room_due_ = paused_until_ + kTimeForRoom;
   spares_due_ = std::min(spares_due_, now + plan_.frozen_limit);
   swap_ = {world.set, start.suspicion};
   serve(now);
@@ -22,6 +26,8 @@ void Gate::cancel() {
 void Gate::serve(Time now) {
   if (step_ == Step::kPause && now >= paused_until_) step_ = Step::kCheck;
   if (step_ == Step::kCheck) check_health(now);
+  if (step_ == Step::kOpen && swap_.reason.empty() && scratch_.lacks_room() && now >= room_due_)
+    suspect("its /dev/shm is full, and its ranks wait for room");
   if (step_ == Step::kSwap && now >= paused_until_ && swap_.world.version != Version()) swap(now);
 }
 
@@ -35,8 +41,14 @@ void Gate::check_health(Time now) {
     if (!outcome) return;
     if (!*outcome) swap_.reason = "its health check " + outcome->error().message;
   }
-  step_ = swap_.reason.empty() ? Step::kOpen : Step::kSwap;
-  if (step_ == Step::kSwap) output_.say("this node asks to be swapped, since " + swap_.reason);
+  step_ = Step::kOpen;
+  if (!swap_.reason.empty()) suspect(swap_.reason);
+}
+
+void Gate::suspect(std::string reason) {
+  step_ = Step::kSwap;
+  swap_.reason = std::move(reason);
+  output_.say("this node asks to be swapped, since " + swap_.reason);
 }
 
 void Gate::swap(Time now) {

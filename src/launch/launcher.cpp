@@ -40,7 +40,7 @@ class Launcher {
         machine_(plan.policy),
         leavers_(plan, scratch, supervision),
         crew_(plan, scratch, output, input, leavers_, events_),
-        gate_(plan, output),
+        gate_(plan, scratch, output),
         peers_(plan) {}
 
   // As processes were told, if the job has ended.

@@ -63,16 +63,6 @@ void remove_with_litter(const fs::path& folder, const timespec& since, bool of_l
   }
 }
 
-// Renamed into place, so that a rank never reads half of it. A folder that is being removed
-// meanwhile is no error: the next restore() finds the file missing.
-Result<> write_file(const fs::path& path, std::string_view bytes) {
-  const std::string draft = path.string() + ".new";
-  const Descriptor file(open(draft.c_str(), O_CREAT | O_TRUNC | O_WRONLY | O_CLOEXEC, 0600));
-  const bool written =
-      file && write_all(file.get(), bytes) && rename(draft.c_str(), path.c_str()) == 0;
-  return written || errno == ENOENT ? Result<>() : fail_errno("write " + path.string());
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Scratch>> Scratch::open(const fs::path& dir) {
@@ -88,6 +78,7 @@ Result<> Scratch::make_root() {
   root_ = root;
   worlds_ = root_ / random_name();
   files_.clear();
+  unwritten_.clear();
   unlink(link_.c_str());
   if (symlink(root.c_str(), link_.c_str()) != 0) {
     return fail_errno("write in " + link_.parent_path().string());
@@ -131,7 +122,20 @@ fs::path Scratch::make_lasting_folder() {
 }
 
 Result<> Scratch::put(const fs::path& file, std::string bytes) {
-  return write_file(through_lock(file), files_[file] = std::move(bytes));
+  return write(file, files_[file] = std::move(bytes));
+}
+
+// Renamed into place, so that a rank never reads half of it. A folder that is being removed
+// meanwhile is no error: the next restore() finds the file missing.
+Result<> Scratch::write(const fs::path& name, std::string_view bytes) {
+  const fs::path path = through_lock(name);
+  const std::string draft = path.string() + ".new";
+  unwritten_.erase(name);
+  const Descriptor file(::open(draft.c_str(), O_CREAT | O_TRUNC | O_WRONLY | O_CLOEXEC, 0600));
+  if (file && write_all(file.get(), bytes) && rename(draft.c_str(), path.c_str()) == 0) return {};
+  if (errno != ENOSPC) return errno == ENOENT ? Result<>() : fail_errno("write " + name.string());
+  unwritten_.insert(name);
+  return {};
 }
 
 Result<Scratch::Damage> Scratch::restore() {
@@ -142,21 +146,21 @@ Result<Scratch::Damage> Scratch::restore() {
   Damage damage = Damage::kNone;
   for (const auto& [file, bytes] : files_) {
     if (access(file.c_str(), F_OK) == 0) continue;
-    damage = Damage::kMended;
-    const fs::path path = through_lock(file);
+    if (!unwritten_.contains(file)) damage = Damage::kMended;
     std::error_code error;
-    fs::create_directories(path.parent_path(), error);
+    fs::create_directories(through_lock(file).parent_path(), error);
     if (error && error != std::errc::no_such_file_or_directory) {
       return fail(PSET_SYSTEM_ERROR, "cannot make {}: {}", file.parent_path().string(),
                   error.message());
     }
-    if (Result<> done = write_file(path, bytes); !done) return tl::unexpected(done.error());
+    if (Result<> done = write(file, bytes); !done) return tl::unexpected(done.error());
   }
   return damage;
 }
 
 void Scratch::remove(const fs::path& folder) {
   std::erase_if(files_, [&](const auto& file) { return file.first.parent_path() == folder; });
+  std::erase_if(unwritten_, [&](const fs::path& file) { return !files_.contains(file); });
   // Pretend nodes share /dev/shm, and each would look at all others' folders after every world.
   remove_with_litter(folder, made_, !std::exchange(has_swept_, true));
 }

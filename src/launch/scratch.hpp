@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/descriptor.hpp"
@@ -38,6 +39,8 @@ class Scratch {
   [[nodiscard]] std::filesystem::path make_lasting_folder();
   // Writes a file in a world's folder, and keeps its bytes for restore().
   [[nodiscard]] Result<> put(const std::filesystem::path& file, std::string bytes);
+  // Whether some such file has yet to be written, as the memory is full. restore() tries again.
+  [[nodiscard]] bool lacks_room() const { return !unwritten_.empty(); }
   // Removes the folder, and what MPI libraries have left beside ours.
   void remove(const std::filesystem::path& folder);
 
@@ -49,6 +52,7 @@ class Scratch {
   [[nodiscard]] bool has_root() const;
   [[nodiscard]] Result<> make_root();
   [[nodiscard]] Result<> lock_root();
+  [[nodiscard]] Result<> write(const std::filesystem::path& name, std::string_view bytes);
   [[nodiscard]] std::filesystem::path through_lock(const std::filesystem::path& path) const;
 
   std::filesystem::path root_;
@@ -56,6 +60,7 @@ class Scratch {
   std::filesystem::path link_;
   Descriptor lock_;  // on the root, to show that it is in use
   std::map<std::filesystem::path, std::string> files_;
+  std::set<std::filesystem::path> unwritten_;
   timespec made_{};
   uint64_t folders_ = 0;
   bool has_swept_ = false;  // away the folders of dead launchers

@@ -1,5 +1,6 @@
 // pset launch, pset checkpoint, pset keep
 #include <poll.h>
+#include <sysexits.h>
 
 #include <thread>
 
@@ -245,7 +246,13 @@ struct KeepOptions {
 };
 
 int seal(const Context& context, const KeepOptions& options) {
-  check(pset_keep(options.number));
+  const pset_status status = pset_keep(options.number);
+  if (status == PSET_TIMED_OUT) {
+    if (context.out.is_json()) context.out.say({{"skipped", options.number}}, "");
+    progress(pset_error_message());
+    return EX_TEMPFAIL;
+  }
+  check(status);
   if (context.out.is_json()) {
     context.out.say({{"sealed", options.number}},
                     fmt::format("checkpoint {} is sealed", options.number));

@@ -64,6 +64,11 @@ class Job:
     def await_error(self, text):
         eventually(lambda: text in self.world.errors.read_text())
 
+    def finish_cleanly(self):
+        folder = Path(self.ranks[0]["home"]).resolve().parents[2]
+        self.world.finish()
+        assert not folder.exists()
+
     def parts_on(self, node):
         return sorted(Path(self.ranks[2 * node]["home"]).parents[1].glob("part.*"))
 

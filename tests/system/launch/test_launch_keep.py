@@ -3,7 +3,6 @@
 import json
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually, run_pset
@@ -22,8 +21,7 @@ def test_a_ranks_files_follow_it_to_a_spare_and_get_a_second_copy_again(start_jo
     eventually(lambda: len(job.parts_on(0)) == 4)
     job.world.lose_node(2)
     assert job.next_world() == restored(20)
-    job.world.finish()
-    assert not Path(job.ranks[0]["home"]).parents[1].exists()
+    job.finish_cleanly()
 
 
 def test_a_step_that_an_earlier_world_sealed_in_part_is_not_mixed_in(start_job):
@@ -332,8 +330,7 @@ def test_a_read_only_folder_is_sealed_and_leaves_nothing_behind(start_job, prelo
     assert job.crash() == restored(10)
     job.order(lock)
     eventually(lambda: job.world.output.read_text().count("locked") == 12)
-    job.world.finish()
-    assert not Path(job.ranks[0]["home"]).parents[2].exists()
+    job.finish_cleanly()
 
 
 def test_a_file_that_may_be_open_is_not_sealed(start_job, preload):
