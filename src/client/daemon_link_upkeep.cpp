@@ -120,9 +120,9 @@ void DaemonLink::leave_bells() {
 // the two jobs apart, that shows only when its own daemon is refused.
 void DaemonLink::watch_for_second_job(Time now) {
   if (intent_ != Intent::kJoin || !endpoint_ || doubted_until_ == Time()) return;
-  // A daemon that was started after this one had gone with the job's end leaves a mark too.
-  if (endpoint_->greeted() && endpoint_->hung_up()) return;
   doubted_until_ = now < doubted_until_ ? std::min(doubted_until_, now + kHandoverTime) : Time();
+  // This thread shows the process's life, and the disk may hang. So the daemon looks first.
+  if (board_ && !board_->contested()) return;
   if (const Result<> ours = check_uncontested(directory_, claim_); !ours) {
     fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "daemon/contest_watch.hpp"
 #include "daemon/descriptor_budget.hpp"
 #include "daemon/local_connection.hpp"
 #include "daemon/local_tethers.hpp"
@@ -27,6 +28,7 @@ class LocalServer::Server {
         board_(std::move(board)),
         bell_(std::move(bell)),
         tethers_(loop, directory, [this] { desk_.look_again(); }),
+        contest_(tethers_.worker(), directory),
         inspector_(loop) {
     listen();
   }
@@ -50,6 +52,7 @@ class LocalServer::Server {
     for (const ConnectionId id : readable_) receive(now, id);
     desk_.before_flush(now);
     tethers_.tick(now);
+    contest_.tick(now);
   }
 
   void after_flush(Time now, const Effects& effects) {
@@ -57,6 +60,7 @@ class LocalServer::Server {
     const bool news = show(effects, out.news);
     board_.stamp(now, node_.in_touch_until(now));
     board_.show(node_.lease());
+    board_.show_contest(contest_.contested());
     stamped_ = now;
     keep_from_lapping(effects, out.news);
 
@@ -150,6 +154,7 @@ class LocalServer::Server {
     const auto* submit = std::get_if<Submit>(&message);
     if (std::holds_alternative<Claim>(message)) quota_.claim(id);
     if (!hello && !(submit && std::holds_alternative<Attach>(submit->request.action))) return true;
+    if (!hello) contest_.note_attach();
     const auto seat = node_.self();
     const size_t live = seat ? node_.directory().processes().live_count_on(*seat) : 0;
     const DescriptorBudget budget = DescriptorBudget::current();
@@ -267,6 +272,7 @@ class LocalServer::Server {
   BoardWriter board_;
   Descriptor bell_;
   LocalTethers tethers_;
+  ContestWatch contest_;
   Worker inspector_;                  // reads /proc
   std::set<ConnectionId> inspected_;  // by it, just now
   std::optional<ReadWatch> listening_;

@@ -22,6 +22,8 @@ class LocalTethers {
   [[nodiscard]] bool is_gone(RequestId attachment);
   // Now and then, makes the ties outlive a power cut.
   void tick(Time now);
+  // For other looks at the directory.
+  [[nodiscard]] Worker& worker() { return worker_; }
 
  private:
   class Shelf;

@@ -30,6 +30,7 @@ struct BoardLayout {
   std::atomic<uint32_t> lease_seat;
   std::atomic<int32_t> job_status;
   std::atomic<bool> ended;
+  std::atomic<bool> contested;     // a second job has left its mark in the directory
   std::atomic<uint64_t> reserved;  // bytes of `news` up to here may be half written
   std::atomic<uint64_t> written;
   Ring<size_t{256} << 10> news;
@@ -68,6 +69,7 @@ class BoardWriter {
   [[nodiscard]] bool bequeath(const News& news);
   void stamp(Time now, Time in_touch_until);
   void show(const Lease& lease);
+  void show_contest(bool contested) { board().contested.store(contested); }
 
  private:
   BoardWriter(Descriptor file, Mapping memory)
@@ -95,6 +97,7 @@ class BoardReader {
   // Until when the daemon can be taken to hear a majority; zero if it has yet to hear one.
   [[nodiscard]] Time in_touch_until() const { return translate(board().in_touch_until.load()); }
   [[nodiscard]] Lease lease() const;
+  [[nodiscard]] bool contested() const { return board().contested.load(); }
   // The job's status, if it has ended.
   [[nodiscard]] std::optional<int32_t> end() const {
     return board().ended.load() ? std::optional(board().job_status.load()) : std::nullopt;

@@ -9,7 +9,7 @@ import sys
 import time
 
 import pytest
-from harness import BIN, PATIENCE_S, ROOT, eventually, is_running
+from harness import BIN, PATIENCE_S, ROOT, eventually, is_running, is_stopped
 
 import pset
 
@@ -213,3 +213,20 @@ def test_a_loss_before_the_end_counts_in_a_job_without_supervisors(make_cluster)
     first.end(0)
     first.close()
     eventually(lambda: cluster.pset("wait", "--patience=0").returncode == 74)
+
+
+def test_a_new_process_does_not_read_the_directory_unasked(make_cluster):
+    """That could hang, or find the mark of a daemon that came after the job's end."""
+    cluster = make_cluster().up(1, ONE)
+    cluster.json("hold")
+    with pset.attach(cluster.node(0), rank=0) as me:
+        me.latest()
+        os.kill(cluster.daemon_pid(0), signal.SIGSTOP)
+        eventually(lambda: is_stopped(cluster.daemon_pid(0)))
+        (mark := cluster.node(0) / "_pset.contested").write_text("\n")
+        try:
+            with pytest.raises(pset.TimedOut):
+                me.wait(timeout=1.5)
+        finally:
+            mark.unlink()
+            os.kill(cluster.daemon_pid(0), signal.SIGCONT)

@@ -1,0 +1,39 @@
+// Looks for a second job's mark in the directory on behalf of processes that have just attached. If
+// they looked themselves, a disk that hangs would stop their heartbeats.
+#pragma once
+
+#include "daemon/worker.hpp"
+#include "local/job_note.hpp"
+
+namespace pset {
+
+class ContestWatch {
+ public:
+  ContestWatch(Worker& worker, std::filesystem::path directory)
+      : directory_(std::move(directory)), worker_(worker) {}
+
+  void note_attach() { looks_left_ = 2 * kHandoverTime / kInterval; }
+  // The daemon wakes often enough for this while it has processes.
+  void tick(Time now) {
+    if (looks_left_ == 0 || now < due_) return;
+    --looks_left_;
+    due_ = kNever;
+    worker_.ask([directory = directory_] { return is_contested(directory); },
+                [this, now](bool contested) {
+                  contested_ = contested;
+                  due_ = now + kInterval;
+                });
+  }
+  [[nodiscard]] bool contested() const { return contested_; }
+
+ private:
+  static constexpr Duration kInterval = std::chrono::milliseconds(200);
+
+  std::filesystem::path directory_;
+  int64_t looks_left_ = 0;
+  Time due_;
+  bool contested_ = false;
+  Worker& worker_;
+};
+
+}  // namespace pset
