@@ -113,7 +113,7 @@ void Client::farewell(Farewell farewell) {
 void Client::part() {
   if (session_.closed) return;
   const Farewell& farewell = *farewell_;
-  if (farewell.status != PSET_ENDED || session_.behind()) {
+  if (farewell.status == PSET_ENDED ? session_.behind() : farewell.status != PSET_SYSTEM_ERROR) {
     for (const auto& [id, member] : members_) member->attendance.lose_sight();
   }
   if (farewell.status == PSET_ENDED) return shut(ended(farewell.job_status, farewell.message));
