@@ -214,6 +214,7 @@ void Runner::on(const StartRanks& start) {
       ready_ = made.has_value();
       news().failure = made ? "" : made.error().message;
     });
+    watch_homes();
   });
 }
 
@@ -368,6 +369,15 @@ Result<> Runner::make_homes(std::optional<CheckpointId> last) const {
     if (made && last) made = link_files(store_.path_of({*last, rank}), home / "last");
   }
   return made;
+}
+
+// No rank could seal any more, and other nodes' files have lost a copy. A new world mends both.
+void Runner::watch_homes() const {
+  const WorldNote note{set_, RestartAsked{"a node's files in /dev/shm were removed"}};
+  while (threads_.pause()) {
+    if (access(homes_.c_str(), F_OK) == 0 || errno != ENOENT) continue;
+    if (admin::call(settings_.dir, admin::Submit{note}, kCallLimit)) return;
+  }
 }
 
 Result<Link> Runner::call(Address peer, const Request& request) const {

@@ -87,6 +87,7 @@ class Runner {
   void accept_ranks();
   void serve_rank(Descriptor socket);
   [[nodiscard]] Result<> make_homes(std::optional<CheckpointId> last) const;
+  void watch_homes() const;
   [[nodiscard]] Result<Link> call(Address peer, const Request& request) const;
   [[nodiscard]] Result<Checksum> get(const Fetch& fetch);
   [[nodiscard]] Result<Checksum> put(const Copy& copy, std::optional<Checksum> known) const;

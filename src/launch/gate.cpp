@@ -4,7 +4,6 @@
 
 namespace pset::launch {
 
-// A launcher that left for lack of room would take its checkpoints in memory along.
 constexpr Duration kTimeForRoom = std::chrono::seconds(6);
 
 void Gate::begin(const World& world, const StartRanks& start, Time now) {
@@ -21,14 +20,24 @@ void Gate::cancel() {
   step_ = Step::kShut;
   check_.reset();
   request_ = {};
+  room_request_ = {};
 }
 
 void Gate::serve(Time now) {
-  if (step_ == Step::kPause && now >= paused_until_) step_ = Step::kCheck;
+  if (step_ == Step::kPause && now >= paused_until_) step_ = Step::kRoom;
+  if (step_ == Step::kRoom) await_room(now);
   if (step_ == Step::kCheck) check_health(now);
-  if (step_ == Step::kOpen && swap_.reason.empty() && scratch_.lacks_room() && now >= room_due_)
-    suspect("its /dev/shm is full, and its ranks wait for room");
   if (step_ == Step::kSwap && now >= paused_until_ && swap_.world.version != Version()) swap(now);
+}
+
+// Ranks would crash at once, and a launcher that left would take its checkpoints in memory along.
+void Gate::await_room(Time now) {
+  if (!scratch_.lacks_room()) step_ = Step::kCheck;
+  if (step_ != Step::kRoom || now < room_due_) return;
+  room_due_ = now + kTimeForRoom;
+  if (!room_request_.is_out())
+    output_.say("this node's ranks wait for room in /dev/shm, or for a spare in its place");
+  submit(room_request_, plan_.dir, {Swap{swap_.world, "its /dev/shm is full"}});
 }
 
 void Gate::check_health(Time now) {
@@ -41,14 +50,8 @@ void Gate::check_health(Time now) {
     if (!outcome) return;
     if (!*outcome) swap_.reason = "its health check " + outcome->error().message;
   }
-  step_ = Step::kOpen;
-  if (!swap_.reason.empty()) suspect(swap_.reason);
-}
-
-void Gate::suspect(std::string reason) {
-  step_ = Step::kSwap;
-  swap_.reason = std::move(reason);
-  output_.say("this node asks to be swapped, since " + swap_.reason);
+  step_ = swap_.reason.empty() ? Step::kOpen : Step::kSwap;
+  if (step_ == Step::kSwap) output_.say("this node asks to be swapped, since " + swap_.reason);
 }
 
 void Gate::swap(Time now) {

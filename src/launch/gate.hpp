@@ -25,15 +25,14 @@ class Gate {
   void serve(Time now);
   [[nodiscard]] int descriptor() const { return check_ ? check_->descriptor() : -1; }
   [[nodiscard]] bool is_open() const {
-    return !scratch_.lacks_room() &&
-           (step_ == Step::kOpen || (step_ == Step::kSwap && plan_.in_place));
+    return step_ == Step::kOpen || (step_ == Step::kSwap && plan_.in_place);
   }
 
  private:
-  enum class Step : uint8_t { kShut, kPause, kCheck, kSwap, kOpen };
+  enum class Step : uint8_t { kShut, kPause, kRoom, kCheck, kSwap, kOpen };
 
+  void await_room(Time now);
   void check_health(Time now);
-  void suspect(std::string reason);
   void swap(Time now);
 
   const Plan& plan_;
@@ -46,6 +45,7 @@ class Gate {
   Swap swap_;                 // with no reason if the node is not suspect
   std::optional<Hook> check_;
   Errand<Result<>> request_;
+  Errand<Result<>> room_request_;  // its answer changes nothing
 };
 
 }  // namespace pset::launch

@@ -10,6 +10,7 @@
 #include "launch/connection.hpp"
 #include "launch/environment.hpp"
 #include "launch/random_name.hpp"
+#include "wire/stream.hpp"
 
 namespace pset::launch {
 namespace {
@@ -21,6 +22,9 @@ constexpr std::string_view kOurPrefix = "pset-launch-";
 // It is put in such a folder once that is locked.
 constexpr const char* kMark = "made-by-pset-launch";
 constexpr const char* kLastingFolder = "1";
+constexpr uint64_t kLeastRoomBytes = 256 << 10;
+// What a world frees at its end may be taken again at once.
+constexpr Duration kSteadyRoomTime = std::chrono::seconds(1);
 
 // What the libraries that can't be told to use our folder call their files.
 bool is_mpi_name(const std::string& name) {
@@ -142,6 +146,11 @@ Result<Scratch::Damage> Scratch::restore() {
   if (!has_root()) {
     if (mkdir(root_.c_str(), 0700) != 0) return make_root().map([] { return Damage::kMoved; });
     if (Result<> locked = lock_root(); !locked) return tl::unexpected(locked.error());
+  }
+  if (std::error_code unknown; fs::space(root_, unknown).available < kLeastRoomBytes) {
+    full_at_ = current_time();
+  } else if (full_at_ && current_time() >= *full_at_ + kSteadyRoomTime) {
+    full_at_.reset();
   }
   Damage damage = Damage::kNone;
   for (const auto& [file, bytes] : files_) {

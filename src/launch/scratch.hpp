@@ -8,10 +8,12 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "base/ids.hpp"
 
 namespace pset::launch {
 
@@ -39,8 +41,9 @@ class Scratch {
   [[nodiscard]] std::filesystem::path make_lasting_folder();
   // Writes a file in a world's folder, and keeps its bytes for restore().
   [[nodiscard]] Result<> put(const std::filesystem::path& file, std::string bytes);
-  // Whether some such file has yet to be written, as the memory is full. restore() tries again.
-  [[nodiscard]] bool lacks_room() const { return !unwritten_.empty(); }
+  // Whether such a file still waits for room, or /dev/shm has been nearly full in the last second.
+  // restore() looks again.
+  [[nodiscard]] bool lacks_room() const { return !unwritten_.empty() || full_at_.has_value(); }
   // Removes the folder, and what MPI libraries have left beside ours.
   void remove(const std::filesystem::path& folder);
 
@@ -61,6 +64,7 @@ class Scratch {
   Descriptor lock_;  // on the root, to show that it is in use
   std::map<std::filesystem::path, std::string> files_;
   std::set<std::filesystem::path> unwritten_;
+  std::optional<Time> full_at_;
   timespec made_{};
   uint64_t folders_ = 0;
   bool has_swept_ = false;  // away the folders of dead launchers

@@ -20,11 +20,15 @@ WireUp::WireUp(const World& world, std::optional<fence::Client> fence,
     : world_(world),
       events_(events),
       fence_(std::move(fence)),
-      helper_(std::move(helper)),
       pmi_(world),
       connections_(world.local.size()),
       progress_(world.local.size()) {
-  if (helper_) helper_->connection().write(Connection::frame(ToPmix(world)));
+  if (helper) use_helper(std::move(helper));
+}
+
+void WireUp::use_helper(std::unique_ptr<Helper> helper) {
+  helper_ = std::move(helper);
+  helper_->connection().write(Connection::frame(ToPmix(world_)));
 }
 
 Result<Descriptor> WireUp::connect(size_t position, Command& command) {

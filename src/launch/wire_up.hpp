@@ -22,6 +22,8 @@ class WireUp {
   // `world` must outlive it. Without a helper it offers only PMI-1. In place it has no fence.
   WireUp(const World& world, std::optional<fence::Client> fence, std::unique_ptr<Helper> helper,
          std::deque<Event>& events);
+  // For one that was made without. No rank may have started.
+  void use_helper(std::unique_ptr<Helper> helper);
 
   // Whether ranks can start.
   [[nodiscard]] bool is_ready() const { return !helper_ || registered_; }

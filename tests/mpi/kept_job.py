@@ -116,7 +116,7 @@ class KeptInPlaceJob(KeptJob):
 
 
 def run_trials(parser, trial):
-    """A script's main(). Calls `trial(job, program, options, dice)` with a new job for each seed."""
+    """A script's main(). Calls `trial(job, program, options, dice)` with a job for each seed."""
     parser.add_argument("compiler", nargs="?", help="an mpicc; without one, the MPI library")
     add_run_options(parser)
     options = parser.parse_args()

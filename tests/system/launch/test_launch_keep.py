@@ -218,20 +218,34 @@ def test_python_seals_and_restores(start_world):
     assert world.status() == 0, world.errors.read_text()
 
 
-def test_a_full_memory_drops_the_checkpoint_and_leaves_the_last_one_whole(make_cluster):
+# Takes whatever room there is, for as long as it runs.
+FILLER = """
+import contextlib, sys
+with open(sys.argv[1], "wb", 0) as file:
+    while True:
+        with contextlib.suppress(OSError):
+            file.write(bytes(65536))
+"""
+
+
+def start_in_small_memory(cluster, script):
+    """Two ranks on two nodes, which share 64 MiB."""
     private = ["unshare", "--map-root-user", "--mount", "sh", "-c",
                'mount -t tmpfs -o size=64m shm /dev/shm && exec "$@"', "sh"]
     if subprocess.run([*private, "true"]).returncode:
         pytest.skip("it takes a namespace in which /dev/shm can be mounted")
+    return cluster.start(
+        [*private, BIN / "pset", "run", "--mpi", "--nodes", 2, "--keep", "1G", "--dir", cluster.dir,
+         "--layout", cluster.layout('[[set]]\nname = "all"\nranks = "0-1"\n'), "sh", "-c", script],
+        env=WITH_PSET, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+
+def test_a_full_memory_drops_the_checkpoint_and_leaves_the_last_one_whole(make_cluster):
     script = """cd $PSET_KEEP; [ -e last ] && exec cat last/state
         echo whole >next/state; pset keep 1
         head -c $((PSET_WORLD_RANK * 35))M /dev/zero >next/state; pset keep 2
         until pset log | grep -q 'could not keep'; do sleep 0.05; done; kill -9 $$"""
-    cluster = make_cluster()
-    job = cluster.start(
-        [*private, BIN / "pset", "run", "--mpi", "--nodes", 2, "--keep", "1G", "--dir", cluster.dir,
-         "--layout", cluster.layout('[[set]]\nname = "all"\nranks = "0-1"\n'), "sh", "-c", script],
-        env=WITH_PSET, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    job = start_in_small_memory(make_cluster(), script)
     output, errors = job.communicate(timeout=PATIENCE_S)
     assert (job.returncode, output) == (0, "whole\nwhole\n"), errors
     assert "could not keep checkpoint 2" in errors and "its memory is full" in errors

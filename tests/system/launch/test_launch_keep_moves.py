@@ -102,6 +102,15 @@ def test_a_second_copy_that_failed_is_made_later(start_job, preload):
     assert job.next_world() == restored(10)
 
 
+def test_copies_that_a_logout_has_removed_are_made_again(start_job):
+    job = start_job()
+    job.commit(10)
+    folder = job.parts_on(1)[0].parent.resolve()
+    folder.rename(folder.with_name("removed"))
+    assert job.next_world() == restored(10)
+    assert len(job.parts_on(1)) == 4
+
+
 def test_a_launcher_whose_memory_is_full_at_a_restart_waits_for_room(start_job, preload):
     job = start_job("--nodes", 1, **preload(NO_ROOM))
     job.commit(10)

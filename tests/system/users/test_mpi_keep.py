@@ -34,12 +34,21 @@ def await_commit(job):
     job.await_spares()
 
 
-def test_survivors_and_spares_go_on_from_the_last_commit_after_faults_in_every_phase(tmp_path):
+def run_trial(logs, script, *words):
     if subprocess.run([*UNSHARE, "true"]).returncode != 0:
         pytest.skip("this user can't make namespaces")
-    trial = subprocess.run([sys.executable, ROOT / "tests/mpi/keep-trials", "--faults", "4",
-                            "--runs", "1", "--logs", tmp_path])
-    assert trial.returncode == 0, "".join(log.read_text() for log in tmp_path.iterdir())
+    trial = subprocess.run([sys.executable, ROOT / "tests/mpi" / script, *words, "--runs", "1",
+                            "--logs", logs])
+    assert trial.returncode == 0, "".join(log.read_text() for log in logs.iterdir())
+
+
+def test_survivors_and_spares_go_on_from_the_last_commit_after_faults_in_every_phase(tmp_path):
+    run_trial(tmp_path, "keep-trials", "--faults", "4")
+
+
+@pytest.mark.parametrize("compiler", [[], ["mpicc.mpich"]], ids=["in-place", "restarted"])
+def test_no_storm_of_faults_loses_a_checkpoint_that_has_a_live_copy(tmp_path, compiler):
+    run_trial(tmp_path, "keep-storms", *compiler)
 
 
 def test_a_checkpoint_outlives_the_crash_of_all_ranks(job):
