@@ -1,9 +1,10 @@
 #include "launch/in_place.hpp"
 
+#include <thread>
+
 #include "base/overloaded.hpp"
 #include "client/handles.hpp"
 #include "launch/meeting.hpp"
-#include "launch/world_lease.hpp"
 #include "local/admin.hpp"
 #include "wire/stream.hpp"
 
@@ -24,7 +25,9 @@ InPlace::InPlace(const Plan& plan, std::deque<Event>& events, Output& output,
       output_(output),
       supervision_(supervision),
       leavers_(leavers),
-      machine_(plan.layout_ranks, plan.policy) {}
+      machine_(plan.layout_ranks, plan.policy),
+      lease_(plan.set, machine_),
+      dead_ends_(plan.set) {}
 
 Result<> InPlace::begin(const pset_view* /*first*/) {
   read_log();  // from here on the observer keeps the changes
@@ -37,14 +40,22 @@ void InPlace::serve(Time now) {
   ask_for_block();
   proxies_.remove_if([this](Proxy& proxy) { return serve(proxy); });
   read_log();
-  if (machine_.asks_if_all_have_left()) ask_if_all_have_left();
+  look_for_dead_end(now);
 }
 
-void InPlace::ask_if_all_have_left() {
+void InPlace::look_for_dead_end(Time now) {
+  if (over_ || now < next_look_) return;
+  const View view = observer_->link->read_lease().view;
+  if (!dead_ends_.is_near(view)) return;
+  next_look_ = now + 3 * kTickInterval;
   const Result<admin::Status> status = admin::call(plan_.dir, admin::GetStatus{}, kTickInterval);
-  // With neither a member nor a hindrance, a set of the layout has yet to form.
-  if (status && (status->live > status->spares || status->hindrance != Hindrance::kNone))
-    machine_.note_all_have_left(status->hindrance == Hindrance::kFinished);
+  const LeaseReading since = observer_->link->read_lease();
+  read_log();
+  if (!status || since.index < status->applied) return;
+  if (const std::optional<End> end = dead_ends_.judge(now, since.view, *status)) {
+    next_look_ = kNever;
+    end_job(*end);
+  }
 }
 
 void InPlace::leave_for(uint32_t number) {
@@ -75,9 +86,17 @@ bool InPlace::serve(Proxy& proxy) {
 std::map<size_t, std::string> InPlace::spare_leavers() { return machine_.spare_leavers(); }
 
 Lease InPlace::lease() {
-  leased_until_ = extend_lease(leased_until_, observer_->link->read_lease());
+  const LeaseReading reading = observer_->link->read_lease();
   read_log();  // the node keeps its lease after its ranks are put out
-  return {machine_.is_ousted() ? Time() : leased_until_};
+  return lease_.follow(current_time(), *observer_, reading);
+}
+
+// The log ousts the ranks only after their exit, and a surrender covers no later entry.
+void InPlace::leave() {
+  const Time deadline = current_time() + std::chrono::seconds(1);
+  while (lease().until > current_time() && machine_.has_members() && current_time() < deadline)
+    std::this_thread::sleep_for(kTickInterval / 20);
+  lease_.finish(*observer_);
 }
 
 // The machine turns the Confirmed into an eviction, if the log has one.
@@ -100,17 +119,21 @@ void InPlace::ask_for_block() {
 void InPlace::read_log() {
   for (const Change& change : observer_->link->take_changes()) {
     machine_.learn(current_time(), change, reserve_ ? reserve_->request.id : RequestId());
+    lease_.learn(change);
+    dead_ends_.learn(current_time(), change);
   }
 }
 
 void InPlace::follow(const pset_view& view) {
   read_log();
   const SetHandle set = set_in(view, plan_.set);
-  machine_.find_seats([&](ProcessId id) -> std::optional<InPlaceMachine::Seat> {
-    const int64_t rank = set ? pset_set_rank(set.get(), id.value) : -1;
-    if (rank < 0) return std::nullopt;
-    return {{static_cast<uint32_t>(rank), places_of(view, id.value, plan_.set)}};
-  });
+  machine_.find_seats(
+      [&](ProcessId id) -> std::optional<InPlaceMachine::Seat> {
+        const int64_t rank = set ? pset_set_rank(set.get(), id.value) : -1;
+        if (rank < 0) return std::nullopt;
+        return {{static_cast<uint32_t>(rank), places_of(view, id.value, plan_.set)}};
+      },
+      set&& pset_set_size(set.get()) > 0 && pset_set_vacancies(set.get()) == 0);
   if (!set || std::exchange(version_, pset_set_version(set.get())) == pset_set_version(set.get()))
     return;
   unmet_.reset();

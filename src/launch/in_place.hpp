@@ -3,6 +3,8 @@
 #pragma once
 
 #include "client/submissions.hpp"
+#include "launch/block_lease.hpp"
+#include "launch/dead_ends.hpp"
 #include "launch/in_place_machine.hpp"
 #include "launch/leavers.hpp"
 #include "launch/membership.hpp"
@@ -22,6 +24,7 @@ class InPlace : public Membership {
   void arrive(const Ending& ending) override;
   [[nodiscard]] std::map<size_t, std::string> spare_leavers() override;
   [[nodiscard]] std::optional<World> take_rebuilt_world() override;
+  void leave() override;
 
  private:
   // Carries out a LeaveFor.
@@ -37,7 +40,7 @@ class InPlace : public Membership {
 
   void read_log();
   void ask_for_block();
-  void ask_if_all_have_left();
+  void look_for_dead_end(Time now);
   void leave_for(uint32_t number);
   // True once it is done.
   [[nodiscard]] bool serve(Proxy& proxy);
@@ -53,7 +56,9 @@ class InPlace : public Membership {
   SubmissionPointer reserve_;   // the last
   RequestHandle reserving_;
   bool wants_block_ = false;
-  Time leased_until_;
+  BlockLease lease_;
+  DeadEnds dead_ends_;
+  Time next_look_;  // for one
 };
 
 }  // namespace pset::launch

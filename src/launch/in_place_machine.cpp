@@ -10,6 +10,8 @@ namespace {
 
 using Kind = Ending::Kind;
 
+constexpr Ending kKilled{Kind::kSignalled, 0, status_for(SIGKILL)};
+
 // `death` is a RankExited or a RankFailed.
 Ending ending_of(const Event& death) {
   if (const auto* failed = std::get_if<RankFailed>(&death)) {
@@ -35,12 +37,19 @@ std::optional<BlockFailure> BlockFailure::before(const Block& block) {
   return failure && !block.report.empty() ? std::optional(*failure) : std::nullopt;
 }
 
-std::string BlockFailure::describe() const { return Ending::unpack(ending).explain(culprit); }
+std::string BlockFailure::describe() const {
+  const Ending how = Ending::unpack(ending);
+  return how.kind == Kind::kUnfinalized ? culprit + " exited without pset_leave or the job's end"
+                                        : how.explain(culprit);
+}
+
+End BlockFailure::end() const { return end_for(Ending::unpack(ending), describe()); }
 
 InPlaceMachine::InPlaceMachine(uint32_t layout_ranks, const Policy& policy)
     : layout_ranks_(layout_ranks),
       tells_end_(policy.tells_end),
       crashes_(policy.max_crashes),
+      idle_crashes_(policy.max_crashes),
       effects_{AskForBlock{}} {}
 
 void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
@@ -57,10 +66,10 @@ void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
     // Its pset_leave was under way when we killed it.
     for (const auto& [id, name] : killed_) {
       if (departed.cause != Cause::kLeft || departed.among({id}).empty()) continue;
-      effects_.emplace_back(
-          Loss{loss_of_rank(name, {Kind::kSignalled, 0, status_for(SIGKILL)}, true)});
-      may_be_last_ = true;
+      effects_.emplace_back(Loss{loss_of_rank(name, kKilled, true)});
     }
+    std::erase_if(killed_members_,
+                  [&](const auto& one) { return !departed.among({one.first}).empty(); });
   }
   const auto note_value = [&](const std::string& set, int64_t value) {
     if (value == PSET_NO_VALUE || (values_.contains(set) && value <= values_[set])) return;
@@ -105,23 +114,26 @@ void InPlaceMachine::begin(Time now, const Block& block) {
   started_ = now;
   finished_ = ousted_ = false;
   evicted_after_.reset();
+  crash_.reset();
+  was_needed_ = was_needed_ || block.numbers[0].first < layout_ranks_;
   killed_.clear();
   speaks_ = block.numbers[0].first == 0;
   for_each_number(block.numbers, [&](uint32_t number) { ranks_[number] = {}; });
   effects_.emplace_back(StartBlock{expand(block.numbers)});
 }
 
-void InPlaceMachine::find_seats(const std::function<std::optional<Seat>(ProcessId)>& seat_of) {
+void InPlaceMachine::find_seats(const std::function<std::optional<Seat>(ProcessId)>& seat_of,
+                                bool is_set_whole) {
+  is_set_whole_ = is_set_whole;
   for (auto& [number, rank] : ranks_) {
     if (rank.id != ProcessId() && !rank.departure) rank.seat = seat_of(rank.id);
     speaks_ = speaks_ || (rank.seat && rank.seat->rank == 0);
   }
 }
 
-// After a crash the others are killed only once its status is known, which names the culprit.
+// After a crash the others are killed once its status is known, or else when the lease is over.
 void InPlaceMachine::depart(uint32_t number, Cause cause) {
   ranks_.at(number).departure = cause;
-  if (cause == Cause::kLeft) may_be_last_ = true;
   if (cause != Cause::kLeft && !evicted_after_) evicted_after_ = met_on_;
   if (cause == Cause::kFrozen || cause == Cause::kMissedMeeting) {
     effects_.emplace_back(RankFailed{Kind::kFrozen, number, status_for(SIGKILL)});
@@ -130,6 +142,10 @@ void InPlaceMachine::depart(uint32_t number, Cause cause) {
     effects_.emplace_back(Checked{PSET_STATE_EVICTED});
   }
   judge_death(number);
+}
+
+void InPlaceMachine::note_lease_over() {
+  if (!std::exchange(ousted_, true)) effects_.emplace_back(Checked{PSET_STATE_EVICTED});
 }
 
 void InPlaceMachine::take(Event event) {
@@ -150,6 +166,8 @@ void InPlaceMachine::take(Event event) {
                  [&](JobEnded ended) {
                    job_over_ = true;
                    for (const auto& [number, rank] : ranks_) judge_death(number);
+                   for (const auto& [id, name] : killed_members_)
+                     effects_.emplace_back(Loss{loss_of_rank(name, kKilled, false)});
                    if (tells_end_ && speaks_ && is_bad_end(ended.status, ended.message)) {
                      effects_.emplace_back(Say{ended.message});
                    }
@@ -170,8 +188,7 @@ void InPlaceMachine::take(Event event) {
 
 std::vector<InPlaceMachine::Effect> InPlaceMachine::take_effects() {
   const auto is_unjudged = [](const auto& rank) { return rank.second.death.has_value(); };
-  const bool may_owe_end = (may_be_last_ || ends_job_) && !job_over_;
-  if (gone_ && (leaving_ || (!may_owe_end && std::ranges::none_of(ranks_, is_unjudged)))) {
+  if (gone_ && (leaving_ || std::ranges::none_of(ranks_, is_unjudged))) {
     effects_.emplace_back(*std::exchange(gone_, std::nullopt));
   }
   return std::exchange(effects_, {});
@@ -202,10 +219,13 @@ void InPlaceMachine::judge_death(uint32_t number) {
   const Cause cause = rank.departure.value_or(Cause::kLeft);
   if (cause != Cause::kCrashed && cause != Cause::kLeft) return;  // it had been evicted
   const Ending ending = ending_of(death);
-  if (ending.status == 0) {
-    finished_ = true;
-  } else if (cause == Cause::kCrashed) {
+  const bool is_clean = ending.kind == Kind::kExited && ending.status == 0;
+  if (cause == Cause::kCrashed) {
+    if (is_clean) death = RankFailed{Kind::kUnfinalized, number};
+    if (!crash_) crash_ = ending_of(death);
     effects_.emplace_back(std::move(death));
+  } else if (is_clean) {
+    finished_ = true;
   } else if (rank.seat || rank.departure) {
     finished_ = finished_ || rank.departure;
     effects_.emplace_back(Loss{loss_of_rank(name_of(number), ending, rank.departure.has_value())});
@@ -217,16 +237,18 @@ std::map<size_t, std::string> InPlaceMachine::spare_leavers() {
   for (size_t position = 0; auto& [number, rank] : ranks_) {
     rank.is_spared = rank.departure == Cause::kLeft;
     if (rank.is_spared) names[position] = name_of(number);
+    if (rank.seat && !rank.departure && !rank.has_died) killed_members_[rank.id] = name_of(number);
     ++position;
   }
   return names;
 }
 
-// The end is provisional, so a rank that then fails still gives the job its status.
-void InPlaceMachine::note_all_have_left(bool all) {
-  may_be_last_ = false;
-  if (all && !std::exchange(ends_job_, true))
-    effects_.emplace_back(EndJob{{0, "every rank has left"}});
+std::vector<ProcessId> InPlaceMachine::processes() const {
+  std::vector<ProcessId> live;
+  for (const auto& [number, rank] : ranks_) {
+    if (rank.id != ProcessId() && !rank.departure) live.push_back(rank.id);
+  }
+  return live;
 }
 
 std::vector<uint32_t> InPlaceMachine::ids() const {
@@ -253,29 +275,40 @@ void InPlaceMachine::arrive(Time now, const Ending& ending) {
     if (rank.id != ProcessId() && !rank.departure) killed_[rank.id] = name_of(number);
     if (rank.departure == Cause::kLeft && !rank.has_died && !rank.is_spared)
       note_death(number, RankFailed{Kind::kSignalled, number, status_for(SIGKILL)});
+    if (rank.departure == Cause::kCrashed && !crash_)
+      crash_ = {Kind::kSignalled, number, status_for(SIGKILL)};
   }
   if (ending.is_crash() || ending.is_failure()) {
-    const Rank& rank = ranks_.at(ending.rank);
-    const Ending in_set{ending.kind, rank.seat ? rank.seat->rank : ending.rank, ending.status};
-    const BlockFailure failure{in_set.pack(), name_of(ending.rank), now - started_,
-                               evicted_after_.value_or(met_on_)};
-    // Until it attaches, a rank has had no word from another node, so no fault there explains it.
-    if (ending.is_crash() || rank.id != ProcessId()) {
-      effects_.emplace_back(Say{"replacing this node's ranks, since " + failure.describe()});
-      effects_.emplace_back(AskForBlock{encode(failure)});
-    } else if (ending.rank < layout_ranks_) {
-      speaks_ = true;
-      effects_.emplace_back(EndJob{end_for(ending, failure.describe())});
-    } else {
-      effects_.emplace_back(Unfit{failure.describe(), end_for(ending, "").status});
-    }
-  } else if (finished_) {
-    effects_.emplace_back(
-        Unfit{fmt::format("its {} ranks have exited before the job's end", ranks_.size()), 0});
-  } else {
+    replace(ending, now - started_);
+  } else if (crash_ && ending.kind != Kind::kOutOfTouch) {
+    replace(*crash_, now - started_);
+  } else if (!finished_ || ending.kind != Kind::kFinished) {
     effects_.emplace_back(AskForBlock{});
-  }
+  }  // or else the launcher only waits for the job's status
   ranks_.clear();
+}
+
+void InPlaceMachine::replace(const Ending& ending, Duration lifetime) {
+  const Rank& rank = ranks_.at(ending.rank);
+  const Ending in_set{ending.kind, rank.seat ? rank.seat->rank : ending.rank, ending.status};
+  const BlockFailure failure{in_set.pack(), name_of(ending.rank), lifetime,
+                             evicted_after_.value_or(met_on_)};
+  // The program runs elsewhere, so what fails among idle spares is this node's trouble.
+  const bool is_idle =
+      std::ranges::none_of(ranks_, [](const auto& one) { return one.second.seat.has_value(); }) &&
+      (!was_needed_ || is_set_whole_ || met_on_ != Version());
+  if (!is_idle) idle_crashes_.note_progress();
+  // Until it attaches, a rank has had no word from another node, so no fault there explains it.
+  const bool is_final = !ending.is_crash() && rank.id == ProcessId();
+  if (is_idle && (is_final || idle_crashes_.note(ending, lifetime))) {
+    effects_.emplace_back(Unfit{failure.describe(), failure.end().status});
+  } else if (is_final) {
+    speaks_ = true;
+    effects_.emplace_back(EndJob{failure.end()});
+  } else {
+    effects_.emplace_back(Say{"replacing this node's ranks, since " + failure.describe()});
+    effects_.emplace_back(AskForBlock{is_idle ? "" : encode(failure)});
+  }
 }
 
 void InPlaceMachine::count(NodeId node, const BlockFailure& failure) {
@@ -298,7 +331,8 @@ bool InPlaceMachine::has_attached() const {
 }
 
 std::string InPlaceMachine::name_of(uint32_t number) const {
-  return name_rank(number, ranks_.at(number).seat.value_or(Seat()).places, node_.value);
+  return name_rank(number, ranks_.at(number).seat.value_or(Seat()).places,
+                   node_.value_or(NodeId()).value);
 }
 
 }  // namespace pset::launch

@@ -26,6 +26,8 @@ struct BlockFailure {
   // Of the block that this one follows; nothing if no rank of it failed.
   [[nodiscard]] static std::optional<BlockFailure> before(const Block& block);
   [[nodiscard]] std::string describe() const;
+  // The job's, if this is to end it.
+  [[nodiscard]] End end() const;
 };
 
 // The job's status for a rank that has failed after it had left, or else after the job's end.
@@ -61,7 +63,7 @@ class InPlaceMachine {
   // Every change of the log, in order. `request` is that of the last AskForBlock.
   void learn(Time now, const Change& change, RequestId request);
   // After those changes. `seat_of` gives nothing for a process that is not in the set.
-  void find_seats(const std::function<std::optional<Seat>(ProcessId)>& seat_of);
+  void find_seats(const std::function<std::optional<Seat>(ProcessId)>& seat_of, bool is_set_whole);
   // Every event that would otherwise go to the Machine.
   void take(Event event);
   // The Machine's Arrive: the ranks are gone.
@@ -70,15 +72,20 @@ class InPlaceMachine {
   // outlives the others is then the business of Leavers.
   [[nodiscard]] std::map<size_t, std::string> spare_leavers();
 
-  // A rank of ours has left, and may have been the job's last member. Answer with the next call.
-  [[nodiscard]] bool asks_if_all_have_left() const { return may_be_last_ && !job_over_; }
-  void note_all_have_left(bool all);
+  // Ranks that have lost their places have had their last moment, and must go.
+  void note_lease_over();
 
   // Of the block's ranks, by position; 0 for one that has not attached.
   [[nodiscard]] std::vector<uint32_t> ids() const;
   [[nodiscard]] bool has_members() const;
   // A rank that has left has yet to exit.
   [[nodiscard]] bool has_leavers() const;
+  // The log has evicted one of them, and they are not gone yet. Their successors wait for that.
+  [[nodiscard]] bool is_evicted() const { return evicted_after_ && !ranks_.empty(); }
+  // Those that are still in the job.
+  [[nodiscard]] std::vector<ProcessId> processes() const;
+  // From the first block on.
+  [[nodiscard]] std::optional<NodeId> node() const { return node_; }
   // The job has gone on without this node's ranks, though none of them had gone by itself.
   [[nodiscard]] bool is_ousted() const { return ousted_; }
   [[nodiscard]] std::vector<Effect> take_effects();
@@ -99,6 +106,7 @@ class InPlaceMachine {
   void depart(uint32_t number, Cause cause);
   void note_death(uint32_t number, Event death);
   void judge_death(uint32_t number);
+  void replace(const Ending& ending, Duration lifetime);
   void count(NodeId node, const BlockFailure& failure);
   [[nodiscard]] bool has_attached() const;
   [[nodiscard]] std::string name_of(uint32_t number) const;
@@ -106,13 +114,15 @@ class InPlaceMachine {
   uint32_t layout_ranks_;
   bool tells_end_;
   bool speaks_ = false;  // of all launchers, this one would tell it
-  NodeId node_;
+  std::optional<NodeId> node_;
   std::map<uint32_t, Rank> ranks_;           // by number; empty between two blocks
   std::map<ProcessId, std::string> killed_;  // names of the last block's, which may yet leave
   Time started_;
-  bool finished_ = false;  // a rank has exited with 0 of its own accord, or after it had left
-  bool may_be_last_ = false;
-  bool ends_job_ = false;  // since all have left
+  std::map<ProcessId, std::string> killed_members_;  // of which the log does not know yet
+  std::optional<Ending> crash_;                      // for which the log has evicted this block
+  bool finished_ = false;    // a rank has exited after it had left, or with 0 before it attached
+  bool was_needed_ = false;  // for the job to begin: a block has had ranks of the layout
+  bool is_set_whole_ = false;
   bool job_over_ = false;
   bool leaving_ = false;
   bool ousted_ = false;
@@ -123,6 +133,7 @@ class InPlaceMachine {
   std::optional<Version> evicted_after_;
   std::map<std::string, int64_t> values_;  // the greatest that each set has met on or committed
   Crashes crashes_;
+  Crashes idle_crashes_;  // of this node's blocks that the job could do without
   // The last crash that was counted: a fault that makes ranks fail on many nodes counts once.
   Version counted_after_;
   std::set<NodeId> counted_nodes_;

@@ -15,6 +15,22 @@ Time extend_lease(Time until, const LeaseReading& reading) {
   return reading.index >= reading.lease.index ? std::max(until, reading.lease.until) : until;
 }
 
+void Surrenders::send(pset_process& observer, const Surrender& surrender) {
+  request_.reset(new pset_request{
+      .process = observer,
+      .call =
+          observer.link->start(*observer.member, SurrenderCall{surrender}, kSurrenderPatienceMs)});
+}
+
+void Surrenders::serve() {
+  if (request_ && pset_test(request_.get(), nullptr) != PSET_PENDING)
+    std::ignore = request_.release();
+}
+
+void Surrenders::finish() {
+  if (request_) pset_finish(request_.release(), nullptr);
+}
+
 void WorldLease::begin(pset_process& observer, const pset_set& set,
                        const std::vector<uint32_t>& slot_ids) {
   observer_ = &observer;
@@ -33,11 +49,11 @@ void WorldLease::begin(pset_process& observer, const pset_set& set,
 
 Lease WorldLease::read() {
   if (!set_) return {};
-  if (surrender_ && pset_test(surrender_.get(), nullptr) != PSET_PENDING)
-    std::ignore = surrender_.release();
+  surrenders_.serve();
   const LeaseReading reading = observer_->link->read_lease();
   follow(reading.view);
-  if (ranks_gone_ && std::exchange(owes_surrender_, false)) surrender(reading.index);
+  if (ranks_gone_ && std::exchange(owes_surrender_, false))
+    surrenders_.send(*observer_, {set_->index, reading.index});
 
   const Lease& lease = reading.lease;
   // A daemon that has moved to another address has a new seat, for whose lease nobody would wait.
@@ -60,13 +76,6 @@ void WorldLease::follow(const View& view) {
     slots_.clear();
 }
 
-void WorldLease::surrender(Index through) {
-  const SurrenderCall call{{set_->index, through}};
-  surrender_.reset(new pset_request{
-      .process = *observer_,
-      .call = observer_->link->start(*observer_->member, call, kSurrenderPatienceMs)});
-}
-
 void WorldLease::note_ranks_gone() {
   ranks_gone_ = true;
   std::ignore = read();
@@ -74,7 +83,7 @@ void WorldLease::note_ranks_gone() {
 
 void WorldLease::finish() {
   note_ranks_gone();
-  if (surrender_) pset_finish(surrender_.release(), nullptr);
+  surrenders_.finish();
 }
 
 }  // namespace pset::launch

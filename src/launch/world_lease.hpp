@@ -20,6 +20,18 @@ namespace pset::launch {
 // When ranks must stop, unless the reading's entries have ousted them. `until` was the last answer.
 [[nodiscard]] Time extend_lease(Time until, const LeaseReading& reading);
 
+// Tells the job that ousted ranks are gone, so that nobody waits for their lease.
+class Surrenders {
+ public:
+  void send(pset_process& observer, const Surrender& surrender);
+  void serve();
+  // Waits a moment for the job to hear the last.
+  void finish();
+
+ private:
+  RequestHandle request_;
+};
+
 class WorldLease {
  public:
   // A meeting has returned `set`. `observer` must outlive this.
@@ -33,7 +45,6 @@ class WorldLease {
 
  private:
   void follow(const View& view);
-  void surrender(Index through);
 
   pset_process* observer_ = nullptr;
   SetPointer set_;
@@ -44,7 +55,7 @@ class WorldLease {
   Time until_;                    // it lasts through a restart of the daemon
   bool ranks_gone_ = false;
   bool owes_surrender_ = false;
-  RequestHandle surrender_;
+  Surrenders surrenders_;
 };
 
 }  // namespace pset::launch

@@ -11,9 +11,21 @@ namespace {
 
 IdSet members_of(const SetPointer& set) { return set ? holders_of(set->members) : IdSet(); }
 
+IdSet leavers_in(const Batch& batch) {
+  IdSet leavers;
+  for (const Change& change : batch.changes) {
+    for (const Departed& departed : change.departed) {
+      if (departed.cause != Cause::kLeft) continue;
+      for (const Run& run : departed.processes) leavers.insert_run(run);
+    }
+  }
+  return leavers;
+}
+
 Bitmap nodes_ousted_by(const Batch& batch, const Directory& before, const View& after,
                        Family family) {
-  if (before.live_count_of(family) == 0) return {};
+  const Family in_place = family_named(kBlocksFamily);
+  if (before.live_count_of(family) == 0 && before.live_count_of(in_place) == 0) return {};
   std::set<std::string_view> changed;
   for (const Change& change : batch.changes) {
     for (const SetChange& set : change.sets) {
@@ -21,11 +33,14 @@ Bitmap nodes_ousted_by(const Batch& batch, const Directory& before, const View& 
       if (!renewal && before.view().all_meetings(set.set.name) > 0) changed.insert(set.set.name);
     }
   }
+  const IdSet leavers = leavers_in(batch);
   Bitmap nodes;
   for (const std::string_view name : changed) {
     const IdSet staying = members_of(after.find(name));
     members_of(before.view().find(name)).for_each_apart(staying, [&](ProcessId member) {
-      if (before.family_of(member) != family) return;
+      // A rank of the MPI library that leaves gets no successor, and runs on.
+      const bool is_rank = before.family_of(member) == in_place && !leavers.contains(member);
+      if (!is_rank && before.family_of(member) != family) return;
       if (const auto process = before.process(member)) nodes.set(process->node);
     });
   }

@@ -299,6 +299,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "derives_in_free") == 0) derives_in_free();
   if (strcmp(argv[1], "freed_send") == 0) freed_send();
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
+  pset_leave(me, PSET_FOREVER);
   puts("done");
   return 0;
 }

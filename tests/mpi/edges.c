@@ -156,6 +156,7 @@ int main(int argc, char** argv) {
   if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   if (strcmp(play, "finalize") == 0) expect(MPI_Finalize() == MPI_SUCCESS, "MPI_Finalize failed");
+  pset_leave(me, PSET_FOREVER);
   puts("done");
   return 0;
 }

@@ -3,12 +3,14 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { BYTES = 1 << 22, MEMBERS = 6 };
 static char field[BYTES];
 static char room[2 * BYTES];
 static const char* play;
+static pset_mpi* mpi;
 static int rank = -1;
 
 static int plays(const char* name) { return strcmp(play, name) == 0; }
@@ -52,12 +54,26 @@ static void hand_in(MPI_Comm all) {
   if (plays("finalized") && MPI_Finalize() == MPI_SUCCESS) field[bytes - 1] = 0;
 }
 
+/* An output phase, with no call of MPI or pset. Rank 3 meanwhile goes as a file says. */
+static void write_on(pset_process* me) {
+  for (struct timespec now; rank == 2; usleep(20000)) {
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    printf("process %d writes at %ld.%09ld\n", (int)getpid(), now.tv_sec, now.tv_nsec);
+  }
+  while (rank == 3 && pset_id(me) == 4 && access("stay", F_OK) != 0) {
+    if (access("exit", F_OK) == 0) exit(0);
+    if (access("detach", F_OK) == 0) pset_mpi_close(mpi), pset_detach(me), pause();
+    usleep(10000);
+  }
+}
+
 static void work(pset_process* me, MPI_Comm all, char** words) {
+  if (plays("write")) write_on(me);
   if (plays("abort") && rank == 1) MPI_Abort(all, 0);
   if (plays("bsend") || plays("short") || plays("freed") || plays("finalized")) hand_in(all);
   if (plays("run") && rank == 0)
     printf("it gave %d\n", system(words[2])); /* NOLINT(cert-env33-c) */
-  while (plays("run") && MPI_Barrier(all) == MPI_SUCCESS) continue;
+  while ((plays("run") || plays("write")) && MPI_Barrier(all) == MPI_SUCCESS) continue;
   if (!plays("leave_by_turns")) return;
   char file[16];
   snprintf(file, sizeof file, "leave.%d", rank);
@@ -67,7 +83,6 @@ static void work(pset_process* me, MPI_Comm all, char** words) {
 
 int main(int argc, char** argv) {
   pset_process* me = NULL;
-  pset_mpi* mpi = NULL;
   setvbuf(stdout, NULL, _IOLBF, 0);
   if (argc < 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
       pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {

@@ -217,7 +217,7 @@ def test_a_program_that_always_fails_ends_the_job_with_its_own_status(job, how, 
     assert "crash number 5" in ended.stdout + ended.stderr
 
 
-def test_ranks_that_exit_with_0_are_not_started_again(job):
+def test_ranks_that_have_left_are_not_started_again(job):
     start_one_loop(job, "copy_of_self", program=BIN / "mpi-corners")
     job.await_exit()
     assert len(job.find("^done")) == len(job.find(r"^rank \d+: pid")) == 6

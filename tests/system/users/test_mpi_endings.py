@@ -1,10 +1,11 @@
 """The last acts of a program with the MPI library. The plays are in endings.c."""
 
 import signal
+import subprocess
 import sys
 
 import pytest
-from harness import BIN, ROOT
+from harness import BIN, ROOT, eventually, is_running
 
 sys.path.append(str(ROOT / "tests/mpi"))
 import mpi_job  # noqa: E402
@@ -15,10 +16,10 @@ pytestmark = pytest.mark.skipif(not (BIN / "mpi-endings").exists(), reason="Open
 @pytest.fixture
 def play():
     with mpi_job.MpiJob() as job:
-        def start(*words, program="mpi-endings", ranks=6, repair="replace", prefix=()):
+        def start(*words, program="mpi-endings", ranks=6, repair="replace", prefix=(), **more):
             (layout := job.folder / "layout.toml").write_text(
                 f'set = [{{ name = "coupled", ranks = "0-5", on_failure = "{repair}" }}]')
-            return job.start([*prefix, BIN / program, *words], ranks, layout)
+            return job.start([*prefix, BIN / program, *words], ranks, layout, **more)
         yield start
         print(job.story())
 
@@ -57,3 +58,82 @@ def test_pset_checkpoint_commits_for_the_version_of_the_last_rebuild(play):
         saved = job.find(r"^in coupled@(\d+)")[6 * version - 6][1]
         job.await_lines(f" from {saved}0$", 6)
     assert len({match[1] for match in job.await_lines(r"^stamp (\w{16})$", 3)}) == 3
+
+
+def writes_by_process(job):
+    times = {}
+    for match in job.find(r"^process (\d+) writes at (\S+)"):
+        times.setdefault(int(match[1]), []).append(float(match[2]))
+    return list(times.items())
+
+
+@pytest.mark.parametrize("fault", ["exit", "detach", "replace", "dead"])
+def test_a_rank_has_stopped_before_its_successor_begins(play, fault):
+    job = play("write", ranks=8)
+    job.await_lines("^in coupled@1", 6)
+    job.await_spares()
+    (job.folder / (fault if fault in ("exit", "detach") else "stay")).touch()
+    if fault == "replace":
+        job.pset("publish", "replace", "coupled", "2", "spare").check_returncode()
+    if fault == "dead":
+        job.launchers[1].send_signal(signal.SIGSTOP)
+        job.pset("dead", "1").check_returncode()
+    eventually(lambda: any(len(times) > 100 for _, times in writes_by_process(job)[1:]))
+    (old, last), (_, first) = writes_by_process(job)
+    assert first[0] - last[-1] > (0.2 if is_running(old) else 0)
+
+
+@pytest.mark.parametrize("fault", ["crash", "drain", "signal"])
+def test_no_successor_waits_for_the_lease_of_a_launcher_that_lives(play, fault):
+    job = play("run", "true", ranks=8, init=["--node-timeout", "1h"])
+    job.await_lines("^in coupled@1", 6)
+    job.await_spares()
+    {"crash": lambda: job.send(2, signal.SIGKILL), "drain": lambda: job.pset("drain", "1"),
+     "signal": job.launchers[1].terminate}[fault]()
+    job.await_lines("^in coupled@[2-9]", 6)
+
+
+def let_leave(job, *ranks):
+    for rank in ranks:
+        (job.folder / f"leave.{rank}").touch()
+    for rank in ranks:
+        pid = int(job.await_lines(rf"^rank {rank}: pid (\d+)")[0][1])
+        eventually(lambda pid=pid: not is_running(pid))
+
+
+@pytest.mark.parametrize("repair", ["replace", "shrink"])
+@pytest.mark.parametrize("victim, status", [("rank", 128 + signal.SIGKILL), ("launcher", 74)])
+def test_a_loss_after_others_have_left_fails_the_job(play, repair, victim, status):
+    job = play("leave_by_turns", repair=repair)
+    job.await_lines("^in coupled@1", 6)
+    let_leave(job, 0, 1)
+    job.send(4, signal.SIGKILL) if victim == "rank" else job.launchers.pop().kill()
+    eventually(lambda: "crashed" in job.pset("log", "--all").stdout)
+    let_leave(job, 2, 3)
+    assert job.await_exit() == status
+
+
+def test_a_launcher_whose_ranks_have_left_waits_for_the_jobs_status(play):
+    job = play("leave_by_turns")
+    job.await_lines("^in coupled@1", 6)
+    let_leave(job, 0, 1)
+    with pytest.raises(subprocess.TimeoutExpired):
+        job.launchers[0].wait(2)
+    let_leave(job, 2, 3, 4, 5)
+    assert job.await_exit() == 0
+
+
+@pytest.mark.parametrize("repair, code, status",
+                         [("shrink", 3, 3), ("shrink", 0, 1), ("replace", 0, 1)])
+def test_a_job_fails_whose_ranks_all_exit_without_leaving(play, repair, code, status):
+    assert play("exit", code, repair=repair).await_exit() == status
+
+
+@pytest.mark.parametrize("trouble, status", [("kill -ILL $$", 132), ("export LACKS_INPUT=1", 3)])
+def test_a_spare_node_whose_ranks_keep_crashing_only_leaves(play, trouble, status):
+    script = f'[ $PSET_WORLD_RANK -lt 6 ] || {trouble}; exec "$@"'
+    job = play("run", "true", ranks=8, prefix=["sh", "-c", script, "sh"])
+    assert job.launchers.pop().wait(120) == status
+    job.await_lines("^in coupled@1", 6)
+    job.pset("end")
+    assert job.await_exit() == 0

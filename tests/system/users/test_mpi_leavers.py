@@ -112,6 +112,8 @@ def test_an_exit_with_0_before_attaching_is_a_leave(play):
 
 def test_a_failure_after_leaving_counts_though_its_launcher_has_exited(play):
     job = play("fails")
+    eventually(lambda: "after it had left" in job.pset("log", "--all").stdout)
+    job.launchers[1].terminate()
     job.launchers[1].wait(60)
     assert finish(job) == 5
 

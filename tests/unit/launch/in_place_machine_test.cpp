@@ -38,7 +38,7 @@ class InPlaceMachineTest : public testing::Test {
       change.attached.push_back({RequestId(rank), ProcessId(rank + 1), NodeId(1), {0, rank}});
     }
     ASSERT_EQ(learn(change), "");
-    machine_.find_seats([](ProcessId id) { return InPlaceMachine::Seat{id.value - 1}; });
+    machine_.find_seats([](ProcessId id) { return InPlaceMachine::Seat{id.value - 1}; }, true);
   }
 
   std::string effects() {
@@ -107,15 +107,24 @@ TEST_F(InPlaceMachineTest, AnExitWith0InMpiBeforeAttachingIsALeave) {
   EXPECT_EQ(take(RankExited{2, 0, Stage::kInitialized}), "leave-for:2");
 }
 
-TEST_F(InPlaceMachineTest, TheLauncherOfTheLastToLeaveStaysUntilItHasEndedTheJob) {
+TEST_F(InPlaceMachineTest, ALauncherWhoseRanksHaveLeftStaysUntilTheJobEnds) {
   attach();
   EXPECT_EQ(depart(Cause::kLeft, Cause::kLeft), "");
   EXPECT_EQ(take(RankExited{2, 5}), "loss:5");
-  EXPECT_EQ(take(RanksGone{}), "");
-  ASSERT_TRUE(machine_.asks_if_all_have_left());
-  machine_.note_all_have_left(true);
-  EXPECT_EQ(effects(), "end:0");
-  EXPECT_EQ(take(JobEnded{.in_our_world = true}), "let-finish other");
+  EXPECT_EQ(take(RankExited{3, 0}), "");
+  EXPECT_EQ(arrive({Kind::kFinished}), "");
+}
+
+TEST_F(InPlaceMachineTest, AnAbortWith0AfterLeavingIsALoss) {
+  attach();
+  EXPECT_EQ(depart(Cause::kLeft, Cause::kLeft), "");
+  EXPECT_EQ(take(RankFailed{Kind::kAborted, 2, 0}), "loss:1");
+}
+
+TEST_F(InPlaceMachineTest, AKillOfMembersThatTheEndOvertakesIsALoss) {
+  attach();
+  EXPECT_TRUE(machine_.spare_leavers().empty());
+  EXPECT_EQ(take(JobEnded{.in_our_world = true}), "loss:137 loss:137 let-finish");
 }
 
 TEST_F(InPlaceMachineTest, ALeaveThatOurKillOvertakesIsALoss) {
