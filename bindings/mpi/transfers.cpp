@@ -1,5 +1,6 @@
 #include "transfers.hpp"
 
+#include <algorithm>
 #include <cstdlib>
 #include <mutex>
 
@@ -170,6 +171,8 @@ int mca_pml_ob1_isend(const void* buffer, size_t count, MPI_Datatype type, int t
     *request = MPI_REQUEST_NULL;
     return call->error();
   }
+  // A short send would succeed, and a rank that only sends never learn of the fault. This fails.
+  if (is_revoked(comm)) return mca_pml_ob1_irecv(nullptr, 0, MPI_BYTE, to, tag, comm, request);
   return guard_send(begin, buffer, count, type, to, tag_for_message(tag), mode, comm, request);
 }
 
@@ -192,6 +195,13 @@ int mca_pml_ob1_irecv_init(void* buffer, size_t count, MPI_Datatype type, int fr
   static const auto make = original(mca_pml_ob1_irecv_init, __func__);
   refuse_world(comm);
   return guard<Kind::kReceive>(make(buffer, count, type, from, tag, comm, request), request, tag);
+}
+
+int mca_pml_ob1_start(size_t count, MPI_Request* requests) {
+  static const auto start = original(mca_pml_ob1_start, __func__);
+  const auto is_in_vain = [](MPI_Request request) { return is_revoked(fields_of(request).comm); };
+  return std::any_of(requests, requests + count, is_in_vain) ? MPIX_ERR_REVOKED
+                                                             : start(count, requests);
 }
 
 int mca_pml_ob1_imrecv(void* buffer, size_t count, MPI_Datatype type, MPI_Message* message,

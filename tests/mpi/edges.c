@@ -2,9 +2,11 @@
  */
 #include <pset_mpi.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 /* It needs mpi.h first. */
@@ -14,6 +16,7 @@ enum { CELLS = 1 << 18, RANKS = 6 };
 static pset_process* me;
 static pset_mpi* mpi;
 static MPI_Comm comms[2]; /* of all, and between the ocean and the atmosphere */
+static pset_set* whole;
 static int rank;
 static int cells[CELLS];
 
@@ -26,7 +29,7 @@ static uint64_t rebuild(void) {
   expect(pset_mpi_rebuild(mpi, 0, PSET_FOREVER, comms, &met) == PSET_OK, "no rebuild");
   const uint64_t version = pset_set_version(met.set);
   pset_meet(me, met.set, 0, PSET_FOREVER, NULL);
-  pset_result_clear(&met);
+  whole = met.set;
   return version;
 }
 
@@ -136,6 +139,53 @@ static void file_with_hole(void) {
   }
 }
 
+/* The last rank has room for only half of its part. */
+static void file_without_room(void) {
+  signal(SIGXFSZ, SIG_IGN);
+  MPI_File file = MPI_FILE_NULL;
+  MPI_File_open(comms[0], "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  for (int way = 0; way < WAYS_TO_WRITE; ++way) {
+    const struct rlimit room = {sizeof rank * (way + 1) * RANKS - 2, RLIM_INFINITY};
+    if (rank == RANKS - 1) setrlimit(RLIMIT_FSIZE, &room);
+    MPI_Status status;
+    expect(write_part(file, way, &status), "a write succeeded in part");
+  }
+  expect(!MPI_File_close(&file), "a close failed");
+}
+
+static int is_draft_open(void) {
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    char link[32];
+    char target[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (readlink(link, target, sizeof target - 1) > 0 && strstr(target, "/draft")) return 1;
+  }
+  return 0;
+}
+
+static void close_without_a_rank(void) {
+  MPI_File file = MPI_FILE_NULL;
+  MPI_File_open(comms[0], "draft", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank != 0) expect(MPI_File_close(&file), "a close succeeded without rank 0");
+  expect(is_draft_open() == (rank == 0), "a closed file is open");
+  rebuild();
+}
+
+static void short_sends_after_the_revocation(void) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  const int next = (rank + 1) % RANKS;
+  MPI_Comm old = comms[0];
+  rebuild();
+  MPI_Isend(&rank, 1, MPI_INT, next, 0, old, &request);
+  expect(MPI_Wait(&request, MPI_STATUS_IGNORE), "MPI_Isend succeeded");
+  expect(MPI_Ibcast(cells, 1, MPI_INT, 0, old, &request) || MPI_Wait(&request, MPI_STATUS_IGNORE),
+         "MPI_Ibcast succeeded");
+  expect(MPI_Send_init(&rank, 1, MPI_INT, next, 0, old, &request) || MPI_Start(&request) ||
+             MPI_Wait(&request, MPI_STATUS_IGNORE),
+         "a persistent send succeeded");
+}
+
 int main(int argc, char** argv) {
   const char* names[] = {"coupled", "ocean:atmosphere"};
   if (argc != 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
@@ -153,6 +203,9 @@ int main(int argc, char** argv) {
   if (strcmp(play, "idups") == 0) polls_beside_idups(comms[0], RANKS);
   if (strcmp(play, "inter_idups") == 0) polls_beside_idups(comms[1], rank < 4 ? 2 : 4);
   if (strcmp(play, "file_with_hole") == 0) file_with_hole();
+  if (strcmp(play, "file_without_room") == 0) file_without_room();
+  if (strcmp(play, "close") == 0) close_without_a_rank();
+  if (strcmp(play, "short_sends") == 0) short_sends_after_the_revocation();
   if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   if (strcmp(play, "finalize") == 0) expect(MPI_Finalize() == MPI_SUCCESS, "MPI_Finalize failed");

@@ -53,12 +53,7 @@ def kill(job, command, dice):
 def freeze(job, command, dice):
     """A rank stops for good."""
     get_going(job, command, dice)
-
-    def keep_stopped():  # a lease that lapses and returns continues every rank
-        node, pid = job.locate(dice.randrange(RANKS))
-        eventually(lambda: state_of(pid) == "Z" or node.signal_all(signal.SIGSTOP, [pid]),
-                   "the frozen rank goes")
-    survive(job, keep_stopped)
+    survive(job, lambda: signal_a_rank(job, dice, signal.SIGSTOP))
 
 
 def silent(job, command, dice):
@@ -149,14 +144,19 @@ def cut(job, command, dice):
 def flap(job, command, dice):
     """A link loses its carrier for a moment, three times, and the world goes on."""
     get_going(job, command, dice, step_ms=2 * STEP_MS)
-    worlds = len(job.find(STARTED))
-    for turn in range(3):
-        node = job.nodes[job.ask("status")["coordinator"]] if turn == 1 else some_node(job, dice)
-        if (lost_s := node.lose_carrier(dice.uniform(0.1, 0.35))) > RIDE_THROUGH_S:
-            return print(f"flap {turn} took {lost_s:.2f} s, so from here only the result is judged")
+    judged = 0
+    while judged < 3:
+        worlds, restarts = len(job.find(STARTED)), len(job.find("restarting"))
+        if job.find("the launcher exited"):
+            raise Failed(f"the rig made only {judged} brief flaps before the job ended")
+        node = job.nodes[job.ask("status")["coordinator"]] if judged == 1 else some_node(job, dice)
+        is_brief = node.lose_carrier(dice.uniform(0.1, 0.35)) <= RIDE_THROUGH_S
         time.sleep(dice.uniform(2, 3))
-        if len(job.find(STARTED)) > worlds or job.find("restarting"):
+        if not is_brief:  # it may restart the world, which must be at work before the next flap
+            job.await_lines(SAVED, len(job.find(SAVED)) + 1)
+        elif len(job.find(STARTED)) > worlds or len(job.find("restarting")) > restarts:
             raise Failed("a loss of carrier within the ride-through restarted the world")
+        judged += is_brief
 
 
 def outage(job, command, dice):

@@ -5,14 +5,13 @@ import os
 import signal
 import time
 
-import freezer
 from launched_job import eventually, state_of
 
 
 def signal_a_rank(job, dice, number):
     victim = dice.choice(job.holders)
     job.struck = time.monotonic()
-    freezer.send(victim.pid, number, lasting=True)
+    os.kill(victim.pid, number)
     return [victim.node], 1
 
 

@@ -12,7 +12,6 @@ from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
-import freezer
 from launched_job import eventually
 from transcript import BIN, PATIENCE_S, ROOT, Failed, Transcript
 
@@ -84,12 +83,12 @@ class MpiJob(Transcript):
         return sum("renewed" in what and round(when - before) >= CREATION_LIMIT_S
                    for (before, _), (when, what) in pairwise(timed))
 
-    def send(self, rank, number, lasting=False):
+    def send(self, rank, number):
         """Signals a rank, unless it has gone: its pid may be another's by now."""
         pid, warden = self.await_lines(rf"^rank {rank}: pid (\d+) under (\d+)")[0].groups()
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             if f"\nPPid:\t{warden}\n" in Path(f"/proc/{pid}/status").read_text():
-                freezer.send(int(pid), number, lasting)
+                os.kill(int(pid), number)
 
     def block_of(self, rank):
         """The ranks that were started with this one, on its node."""
@@ -126,7 +125,7 @@ class Tidewater(MpiJob):
         time.sleep(dice.uniform(0, 0.2))
         taken = rf"^rank (\d+): {dice.choice(ROLES)} in (coupled@\d+) "
         holders = self.await_lines(taken)
-        self.send(victim := int(holders[-1][1]), number, lasting=True)
+        self.send(victim := int(holders[-1][1]), number)
         struck = time.monotonic()
         version = self.await_lines(taken, len(holders) + 1)[-1][2]
         self.await_lines(f" in {version} ", len(ROLES))

@@ -60,7 +60,7 @@ def test_no_creation_hangs_after_a_death_in_the_one_before(job):
 def test_senders_of_long_messages_get_away_from_a_frozen_receiver(job, expected):
     job.launch(STEPS)
     job.await_lines("saved step")
-    job.send(0, signal.SIGSTOP, lasting=True)  # the ocean's other ranks send it their fields
+    job.send(0, signal.SIGSTOP)  # the ocean's other ranks send it their fields
     job.await_lines(" in coupled@2 ", len(mpi_job.ROLES))
     job.send(0, signal.SIGCONT)
     assert job.verdict([0]) == expected
@@ -106,11 +106,10 @@ def start_behind(job, script, how="never", **options):
 @pytest.mark.parametrize("rank", [1, 6], ids=["member", "spare"])
 @pytest.mark.parametrize("name", ["KILL", "STOP"])
 def test_a_rank_that_dies_or_freezes_before_mpi_has_started_is_replaced(job, name, rank):
-    # It goes once its neighbour has got as far as MPI_Init's shared memory, and stops again if the
-    # return of a lease continues it.
+    # It goes once its neighbour has got as far as MPI_Init's shared memory.
     start_behind(job, f"""[ $PSET_WORLD_RANK != {rank} ] && exec "$@"
                           until ls $PMIX_SERVER_TMPDIR/sm_segment* >/dev/null 2>&1
-                          do sleep 0.1; done; while kill -{name} $$; do :; done""",
+                          do sleep 0.1; done; kill -{name} $$""",
                  ranks=rank + 1 if rank == 6 else 6, init=["--process-timeout", "2s"])
     job.await_lines(f"replacing this node's ranks, since rank {rank} ")
     job.await_spares()
@@ -181,10 +180,12 @@ def test_ranks_that_fail_after_the_end_do_not_wait_for_a_frozen_one(job, how):
     if how == "hang":
         job.pset("publish", "replace", "ocean", "2", "spare").check_returncode()
         job.await_lines("in coupled@[2-9]", 6)
+        job.await_lines(r"^rank \d+: pid", 10)  # its node's ranks are replaced
+        job.await_spares()
     else:
         os.kill(int(job.await_lines(r"^7 is (\d+)")[0][1]), signal.SIGSTOP)
     job.pset("end")
-    job.await_lines("wrapped up", 7)
+    job.await_lines("wrapped up", 8 if how == "hang" else 7)
 
 
 def test_launchers_exit_though_a_replaced_rank_is_still_stopped(job):
@@ -229,7 +230,7 @@ def test_a_send_fails_if_its_receiver_exits_with_an_error(job):
 
 
 def test_a_buffered_send_to_the_dead_gives_its_buffer_back(job):
-    start_one_loop(job, "bsend", program=BIN / "mpi-waits")
+    start_one_loop(job, "bsend", program=BIN / "mpi-waits", slots=1)  # a neighbour would go too
     job.await_lines("detached", unless="makes way")
 
 

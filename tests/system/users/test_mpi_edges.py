@@ -40,6 +40,18 @@ def test_a_collective_write_succeeds_only_with_every_ranks_part():
     play("file_with_hole")
 
 
+def test_a_collective_write_fails_for_all_if_one_rank_has_no_room():
+    play("file_without_room")
+
+
+def test_a_close_that_a_rank_misses_fails_and_closes_the_file():
+    play("close")
+
+
+def test_a_short_send_fails_on_a_revoked_communicator():
+    play("short_sends")
+
+
 def test_mpi_finalize_does_not_wait_for_ranks_that_never_were():
     play("finalize")
 
