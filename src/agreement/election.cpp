@@ -277,6 +277,7 @@ bool Election::count(Time now, Duration wall_time, const Wave& wave, const Tally
     voting->repeat_at =
         std::min(voting->repeat_at, voting->asked_at + patience_.settings().election_timeout / 2);
   }
+  voting->risky = !membership.quorum(votes.without_risks());
   return gate_.is_quorum(now, wave, votes, membership);
 }
 

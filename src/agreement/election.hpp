@@ -42,6 +42,8 @@ class Election {
                            Questions& questions);
   // Once it is elected: when its pre-vote had found a quorum.
   [[nodiscard]] Time polled_at() const { return std::get<Voting>(phase_).since; }
+  // Once it is elected: whether its voters may have lacked committed entries.
+  [[nodiscard]] bool may_lack_commits() const { return std::get<Voting>(phase_).risky; }
   [[nodiscard]] Time deadline() const;
 
  private:
@@ -67,6 +69,7 @@ class Election {
     Duration backed;  // as in a Vote
     uint32_t most_votes = 0;
     bool hopeful = false;  // only slow disks keep it from a quorum
+    bool risky = false;
   };
 
   void postpone(Time now);

@@ -31,7 +31,8 @@ Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, siz
       handed_(durable_),
       handed_commit_(recovered.commit),
       handed_readable_(recovered.readable),
-      durable_readable_(recovered.readable) {
+      durable_readable_(recovered.readable),
+      torn_(recovered.torn && recovered.readable) {
   if (recovered.base != Index()) {
     const Result<SnapshotPointer> snapshot = disk_.read_whole_snapshot();
     if (!snapshot) {
@@ -290,11 +291,13 @@ std::optional<Write> Log::take_write(Time now) {
   }
   // A seat that is still being made has no past, whichever incarnation asked for it.
   readable_ = readable_ || membership_.good_standing() || membership_.seat_is_new();
-  const bool changed =
-      handed_ != LogPosition{term_, last_} || handed_readable_ != readable_ || rebase_.has_write();
+  torn_ = torn_ && (!membership_.good_standing() || has_gap());
+  const bool changed = handed_ != LogPosition{term_, last_} || handed_readable_ != readable_ ||
+                       handed_torn_ != torn_ || rebase_.has_write();
   if ((voteless_ || !changed) && now < deadline()) return std::nullopt;
 
   Write write = next_write();
+  write.torn = handed_torn_ = torn_;
   rebase_.write_begun(write);
   handed_ = {term_, Index(write.first.previous().value + write.entries.size())};
   handed_commit_ = write.commit;

@@ -94,6 +94,7 @@ class Log {
   [[nodiscard]] Term durable_term() const { return durable_.term; }
   [[nodiscard]] Index durable() const { return durable_.index; }
   [[nodiscard]] bool readable() const { return readable_; }
+  [[nodiscard]] bool torn() const { return torn_; }
   // The disk takes no writes, so this daemon may say yes to nothing, and may not stand or lead. It
   // still follows the log, from memory. It begins when a write fails, when there is a gap, and when
   // the job has gone on without a write for the process timeout. It ends once the disk has caught
@@ -162,6 +163,8 @@ class Log {
   Index handed_commit_;
   bool handed_readable_;
   bool durable_readable_;
+  bool torn_;
+  bool handed_torn_ = false;  // the start has cut the torn record, so only a write keeps the fact
   bool handed_all_ = false;  // the last write reached the end that the log had then
   bool writing_ = false;
   Time handed_at_{};

@@ -21,6 +21,7 @@ struct Write {
   std::shared_ptr<const Stretch> archive;
   // It becomes the base, which `archive` reaches exactly. `first` is beyond it.
   std::shared_ptr<const SnapshotParts> snapshot;
+  bool torn = false;  // from the dropping of a bad last record until the daemon is admitted
 };
 
 // What a disk held at start-up: the last write's state. After damage, `readable` is false.
@@ -30,6 +31,7 @@ struct Recovered {
   Index commit;
   Index last;
   Index base;
+  bool torn = false;  // a last record was dropped, which may have been acknowledged
 };
 
 // Reads what finished writes have stored. Each call can fail with PSET_PENDING: ask again at a

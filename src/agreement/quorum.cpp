@@ -25,6 +25,7 @@ bool Tally::merge(const Tally& other) {
   current.merge(other.current);
   stopping.merge(other.stopping);
   if (other.cleared) (cleared ? *cleared : cleared.emplace()).merge(*other.cleared);
+  if (other.torn) (torn ? *torn : torn.emplace()).merge(*other.torn);
   best = std::max(best, other.best);
   best_voteless = std::max(best_voteless, other.best_voteless);
   if (other.ballots.empty()) return news;
@@ -48,6 +49,13 @@ Tally Tally::with_ballots(const Roster& roster) const {
     if (ballot.assent) tally.assent.set(seat);
   }
   return tally;
+}
+
+Tally Tally::without_risks() const {
+  return {.yes = yes,
+          .standing = standing,
+          .readable = readable - torn.value_or(Bitmap()),
+          .assent = assent};
 }
 
 Tally::Encoded Tally::encoded() const {

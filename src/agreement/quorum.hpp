@@ -51,6 +51,7 @@ struct Tally {
   Bitmap stopping;  // for a Beat: have been signalled, and would like to exit
   // For a Beat that tells of a wait for leases: extend none for slots ousted up to its `upheaval`.
   std::optional<Bitmap> cleared;  // absent, and so no cost, in all other replies
+  std::optional<Bitmap> torn;     // for a Vote: have dropped a last record, and are not admitted yet
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -61,12 +62,14 @@ struct Tally {
   bool merge(const Tally& other);
   // With the ballots that count, by the candidate's last roster.
   [[nodiscard]] Tally with_ballots(const Roster& roster) const;
+  // Less the operator's word, and with torn logs as lost ones. A quorum of that loses no commit.
+  [[nodiscard]] Tally without_risks() const;
   [[nodiscard]] Turnout turnout() const {
     return {alive.count(), standing.count(), readable.count()};
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
-              ballots, voteless, best, best_voteless, diverged, assent, current, stopping, cleared)
+              ballots, voteless, best, best_voteless, diverged, assent, current, stopping, cleared, torn)
 };
 struct Tally::Encoded : Tally {};
 

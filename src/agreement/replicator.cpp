@@ -18,14 +18,14 @@ constexpr int kSlowestSeatInTimeouts = 10;  // five of TCP's retries
 
 }  // namespace
 
-Replicator::Replicator(Log& log, Patience& patience, Time now, Duration wall_time)
+Replicator::Replicator(Log& log, Patience& patience, Time now, Duration wall_time, std::string batch)
     : log_(log),
       patience_(patience),
       term_(log.term()),
       first_(log.last().next()),
       quorum_at_(now),
       whole_at_(now) {
-  propose({.time = wall_time});
+  propose({.time = wall_time, .batch = std::move(batch)});
 }
 
 void Replicator::propose(Entry entry) {

@@ -17,8 +17,8 @@ struct Confirmation {
 
 class Replicator {
  public:
-  // Proposes the term's first, empty entry.
-  Replicator(Log& log, Patience& patience, Time now, Duration wall_time);
+  // Proposes the term's first entry, with this batch.
+  Replicator(Log& log, Patience& patience, Time now, Duration wall_time, std::string batch = {});
 
   [[nodiscard]] Term term() const { return term_; }
   // No round is under way, so the whole log is committed, an entry of this term included.

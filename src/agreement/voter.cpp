@@ -19,7 +19,7 @@ void leave_to_candidate(Tally& tally, const Membership& membership, NodeId self)
                       !tally.vouched.empty(),
                       !tally.assent.empty()};
   if (membership.seat_is_new()) {
-    tally = {.term = tally.term, .named = tally.named, .ballots = {ballot}};
+    tally = {.term = tally.term, .named = tally.named, .ballots = {ballot}, .torn = tally.torn};
   } else if (ballot.standing) {
     tally.standing = {};
     tally.ballots = {ballot};
@@ -89,6 +89,7 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
 
   tally.yes = tally.alive;
   if (log_.readable()) tally.readable = tally.alive;
+  if (log_.torn() && std::holds_alternative<Vote>(wave.question)) tally.torn = tally.alive;
   if (membership.good_standing()) tally.standing = tally.alive;
   // A worse log may have an older roster, in which some who answered the operator have no seat.
   const std::optional<LogPosition> last = last_of_candidate(wave);

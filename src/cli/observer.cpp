@@ -51,7 +51,9 @@ SetHandle Observer::history(const SetName& set) {
   const pset_status status =
       pset_history(process_.get(), set.name.c_str(), set.version.value, kTimeoutMs, &answer);
   if (status == PSET_NOT_FOUND) {
+    const Error error{status, pset_error_message()};
     const ViewHandle view = next(0).view;
+    if (view && view->view->last_version(set.name) != Version()) throw Failure(error);
     throw unknown_name("set", set.name, view ? names_in(*view) : std::vector<std::string>());
   }
   check(status);

@@ -19,23 +19,23 @@ void Replica::reset(Index index, View view) {
 Result<> Replica::apply(const Change& change) {
   for (const Met& met : change.met) values_[met.set.name] = met.value;
   if (change.kept) values_[change.kept->set.name] = change.kept->value;
-  if (change.sets.empty() && change.met.empty()) return {};
+  if (change.sets.empty() && change.met.empty() && !change.skip) return {};
   if (auto undo = recent_.back().view ? std::nullopt : view_.undo_of(change)) {
     recent_.back().undo = std::move(*undo);
   } else {
     make_view(recent_.size() - 1);
   }
-  if (auto applied = view_.apply(index_.next(), change); !applied) return applied;
-  if (change.sets.empty()) return {};
   const bool renewal =
       change.outcomes.empty() && change.departed.empty() && change.enlisted.empty();
   for (const SetChange& next : change.sets) {
     if (renewal) {
-      renewed_from_.try_emplace(next.set.name, next.set.version.value - 1);
+      renewed_from_.try_emplace(next.set.name, view_.last_version(next.set.name));
     } else {
       renewed_from_.erase(next.set.name);
     }
   }
+  if (auto applied = view_.apply(index_.next(), change); !applied) return applied;
+  if (change.sets.empty()) return {};
   recent_.emplace_back();
   if (recent_.size() > kKeptViews) recent_.pop_front();
   return {};

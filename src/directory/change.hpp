@@ -63,6 +63,7 @@ struct SetChange {
   std::vector<std::string> parents;  // a union's; given only with a whole list or a first excerpt
   Epoch epoch;                       // that this version belongs to
   std::optional<Excerpt> excerpt;
+  [[nodiscard]] bool is_first() const { return previous == Index(); }
   PSET_FIELDS(set, deleted, whole, splices, digest, previous, repair, parents, epoch, excerpt)
 };
 
@@ -138,6 +139,13 @@ struct NodeSlots {
   PSET_FIELDS(node, count)
 };
 
+// Committed entries may have been lost, so no name's next version may be one that they could hold.
+struct VersionSkip {
+  Version beyond;
+  [[nodiscard]] bool valid() const { return beyond.value < uint64_t{1} << 62; }
+  PSET_FIELDS(beyond)
+};
+
 // Its parts take effect together. It is a new epoch if it has any `sets`.
 struct Change {
   std::optional<Layout> layout;  // in the job's first entry
@@ -169,9 +177,11 @@ struct Change {
   std::optional<WorldNote> note;
   std::vector<DeclareKeeper> keepers;
   Runs latecomers;  // spares that have attached as ranks which had been given up on
+  std::optional<VersionSkip> skip;  // alone in a term's first entry
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
-              released, ousted, surrendered, status, slots, in_memory, note, keepers, latecomers)
+              released, ousted, surrendered, status, slots, in_memory, note, keepers, latecomers,
+              skip)
 };
 
 // The job's final status, if this change gives it.

@@ -147,6 +147,10 @@ void Directory::note_last_members(const Change& change) {
 Result<> Directory::apply_sets(const Change& change, Index index) {
   if (change.disbanded && change.disbanded->summed) note_last_members(change);
   if (Result<> done = view_.apply(index, change); !done) return done;
+  const auto may_orphan = [](const SetChange& set) { return set.deleted || !set.parents.empty(); };
+  if (std::ranges::any_of(change.sets, may_orphan)) {
+    if (Result<> checked = view_.check_unions(); !checked) return checked;
+  }
   for (const SetChange& made : change.sets) {
     if (!made.deleted) history_.record(made.set, index);
     emptied_.erase(made.set.name);

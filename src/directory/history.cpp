@@ -61,6 +61,7 @@ Result<std::vector<Step>> trace_back(const SetName& set, Index index,
                                      const History::ReadBatch& read) {
   std::vector<Step> steps;
   Sweep sweep;
+  Version later;
   for (;;) {
     Result<Batch> batch = read(index);
     if (!batch) return tl::unexpected(batch.error());
@@ -70,8 +71,13 @@ Result<std::vector<Step>> trace_back(const SetName& set, Index index,
       for (SetChange& made : change.sets) {
         if (made.set.name != set.name || made.deleted) continue;
         previous = made.previous;
-        if (made.set.version > set.version) continue;
-        const bool first = made.whole || made.set.version == Version(1) || sweep.ends_with(made);
+        if (made.set.version > set.version) later = made.set.version;
+        if (made.set.version > set.version && !made.is_first()) continue;
+        if (steps.empty() && made.set != set) {
+          return fail(PSET_NOT_FOUND, "{} was skipped in a recovery; the next version is {}",
+                      to_string(set), later.value);
+        }
+        const bool first = made.whole || made.is_first() || sweep.ends_with(made);
         fold_excerpt(made, first);
         steps.push_back({index, std::move(made)});
         if (first) return steps;
@@ -107,7 +113,22 @@ std::optional<Excerpt> excerpt_for(const SetChange& change, const Members& befor
 }
 
 void History::record(const SetName& set, Index index) {
-  if (set.version.value % kMarkEvery == 0) marks_[set.name].push_back(index);
+  if (set.version.value % kMarkEvery != 0) return;
+  std::vector<Index>& marks = marks_[set.name];
+  if (set.version.value / kMarkEvery == marks.size() + 1) {
+    marks.push_back(index);
+  } else {
+    marks_after_skips_[set] = index;
+  }
+}
+
+Index History::mark_for(const SetName& set, const View& view) const {
+  const size_t mark = (set.version.value - 1) / kMarkEvery;
+  const auto marks = marks_.find(set.name);
+  if (marks != marks_.end() && mark < marks->second.size()) return marks->second[mark];
+  const auto later = marks_after_skips_.lower_bound(set);
+  const bool marked = later != marks_after_skips_.end() && later->first.name == set.name;
+  return marked ? later->second : view.last_index(set.name);
 }
 
 Result<SetPointer> History::find(const SetName& set, const View& view,
@@ -121,11 +142,7 @@ Result<SetPointer> History::find(const SetName& set, const View& view,
   }
   if (SetPointer current = view.find(set.name); current && current->id == set) return current;
 
-  const size_t mark = (set.version.value - 1) / kMarkEvery;
-  const auto marks = marks_.find(set.name);
-  const bool marked = marks != marks_.end() && mark < marks->second.size();
-  Result<std::vector<Step>> steps =
-      trace_back(set, marked ? marks->second[mark] : view.last_index(set.name), read);
+  Result<std::vector<Step>> steps = trace_back(set, mark_for(set, view), read);
   if (!steps) return tl::unexpected(steps.error());
 
   Result<SetPointer> version;

@@ -31,11 +31,15 @@ class History {
                                         const ReadBatch& read) const;
 
  private:
+  // An entry that made this version, or one that is not much later.
+  [[nodiscard]] Index mark_for(const SetName& set, const View& view) const;
+
   // The entries that made versions 32, 64, ... of each name.
   std::map<std::string, std::vector<Index>> marks_;
+  std::map<SetName, Index> marks_after_skips_;
 
  public:
-  PSET_ALL_FIELDS(marks_)
+  PSET_ALL_FIELDS(marks_, marks_after_skips_)
 };
 
 }  // namespace pset

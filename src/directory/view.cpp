@@ -11,6 +11,9 @@
 namespace pset {
 namespace {
 
+// For a coordinator whose clock is behind the last skip.
+constexpr uint64_t kLeastSkip = 1'000'000'000;
+
 struct PackedName {
   PackedSet last;
   uint64_t meetings = 0;
@@ -22,7 +25,8 @@ struct PackedName {
 struct Snapshot {
   Epoch epoch;
   std::vector<PackedName> names;
-  PSET_FIELDS(epoch, names)
+  Version floor;
+  PSET_FIELDS(epoch, names, floor)
 };
 
 }  // namespace
@@ -43,6 +47,14 @@ const Lineage& View::lineage() const {
     });
   });
   return lineage_->lineage;
+}
+
+Result<> View::check_unions() const {
+  for (const auto& [parent, followers] : lineage().followers) {
+    if (find(parent)) continue;
+    return fail(PSET_BAD_ARGUMENT, "the union {:?} lacks its parent {:?}", followers.front(), parent);
+  }
+  return {};
 }
 
 void View::count(const Name& name, int sign) {
@@ -95,6 +107,10 @@ Version View::last_version(std::string_view name) const {
   return found ? found->last->id.version : Version();
 }
 
+Version View::next_version(std::string_view name) const {
+  return std::max(last_version(name), floor_).next();
+}
+
 Index View::last_index(std::string_view name) const {
   const Name* found = look_up(name);
   return found ? found->last->index : Index();
@@ -129,11 +145,11 @@ Result<View::Name> View::changed(const SetChange& change, Index index) const {
                 .deleted = true};
   }
   const Version version = last ? last->id.version : Version();
-  if (change.set.version != version.next()) {
+  if (change.set.version != std::max(version, floor_).next()) {
     return fail(PSET_BAD_ARGUMENT, "{} can't follow version {}", to_string(change.set),
                 version.value);
   }
-  return next_version(last, change, index, epoch_.next()).map([](SetPointer set) {
+  return pset::next_version(last, change, index, epoch_.next()).map([](SetPointer set) {
     return Name{.last = std::move(set)};
   });
 }
@@ -149,6 +165,8 @@ Result<> View::apply(Index index, const Change& change) {
   }
   for (Name& name : names) store(std::move(name));
   if (!names.empty()) epoch_ = epoch_.next();
+  if (change.skip)
+    floor_ = change.skip->beyond > floor_ ? change.skip->beyond : Version(floor_.value + kLeastSkip);
 
   for (const Met& met : change.met) {
     const Name* name = look_up(met.set.name);
@@ -162,7 +180,7 @@ Result<> View::apply(Index index, const Change& change) {
 }
 
 std::optional<View::Undo> View::undo_of(const Change& change) const {
-  if (!change.met.empty()) return std::nullopt;
+  if (!change.met.empty() || change.skip) return std::nullopt;
   Undo undo;
   for (const SetChange& set : change.sets) {
     const Name* name = look_up(set.set.name);
@@ -178,7 +196,7 @@ void View::revert(const Undo& undo) {
 }
 
 std::string View::snapshot() const {
-  Snapshot snapshot{epoch_};
+  Snapshot snapshot{.epoch = epoch_, .floor = floor_};
   for_each_name([&](const Name& name) {
     snapshot.names.push_back(
         {pack(*name.last), name.meetings, name.deleted, name.earlier_meetings});
@@ -191,6 +209,7 @@ Result<View> View::from_snapshot(std::string_view bytes) {
   if (!snapshot) return tl::unexpected(snapshot.error());
   View view;
   view.epoch_ = snapshot->epoch;
+  view.floor_ = snapshot->floor;
   for (const PackedName& name : snapshot->names) {
     Result<SetPointer> set = unpack(name.last);
     if (!set) return tl::unexpected(set.error());
@@ -204,7 +223,7 @@ Result<View> View::from_snapshot(std::string_view bytes) {
 
 View View::decoded(const Encoded& encoded) {
   Result<View> view = from_snapshot(encoded.snapshot);
-  codec::require(view.has_value());
+  codec::require(view && view->check_unions());
   return *std::move(view);
 }
 

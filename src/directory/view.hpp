@@ -22,7 +22,9 @@ class View {
   [[nodiscard]] SetPointer find(std::string_view name) const;
   // The highest version that the name has had, deleted or not; 0 if none.
   [[nodiscard]] Version last_version(std::string_view name) const;
-  // The entry that made that version.
+  // The one that it gets next: one more, unless versions have been skipped since.
+  [[nodiscard]] Version next_version(std::string_view name) const;
+  // The entry that made its last version.
   [[nodiscard]] Index last_index(std::string_view name) const;
   // How many meetings have held on the set's current version.
   [[nodiscard]] uint64_t meetings(std::string_view name) const;
@@ -49,7 +51,10 @@ class View {
   // Only the first call after a union was made or deleted walks the sets. It lasts until the next.
   [[nodiscard]] const Lineage& lineage() const;
 
-  // Takes the change's `sets` and `met`. After an error the view is as it was.
+  // Fails if a union lacks one of its parents, as in no log that a Planner wrote.
+  [[nodiscard]] Result<> check_unions() const;
+
+  // Takes the change's `sets`, `met` and `skip`. After an error the view is as it was.
   [[nodiscard]] Result<> apply(Index index, const Change& change);
   // What a change is about to replace. Nothing if it has meetings or a new name.
   using Undo = std::vector<Name>;
@@ -101,6 +106,7 @@ class View {
   }
 
   Epoch epoch_;
+  Version floor_;  // new versions are above it
   std::shared_ptr<Root> root_;
   size_t name_count_ = 0;
   Totals totals_;

@@ -12,24 +12,11 @@ constexpr size_t kSliceBytes = size_t{32} * 1024;
 
 bool is_upheaval(const Change& change) {
   return !change.departed.empty() || std::ranges::any_of(change.sets, [](const SetChange& made) {
-    return made.deleted || made.set.version > Version(1);
+    return made.deleted || !made.is_first();
   });
 }
 
 }  // namespace
-
-Result<> check_plannable(const Directory& directory) {
-  Result<> checked;
-  directory.view().for_each([&](const SetPointer& set) {
-    for (const std::string& parent : set->parents) {
-      if (directory.view().find(parent)) continue;
-      checked =
-          fail(PSET_SYSTEM_ERROR, "the log is malformed: the union {:?} lacks its parent {:?}",
-               set->id.name, parent);
-    }
-  });
-  return checked;
-}
 
 Result<AppliedState> state_of(const Snapshot& snapshot) {
   Result<AppliedState> state = decode<AppliedState>(snapshot.state);

@@ -9,9 +9,6 @@
 
 namespace pset {
 
-// What a planner takes for granted, and only a malformed log or snapshot can lack.
-[[nodiscard]] Result<> check_plannable(const Directory& directory);
-
 [[nodiscard]] Result<AppliedState> state_of(const Snapshot& snapshot);
 
 class Applier {

@@ -6,13 +6,23 @@
 #include "base/lists.hpp"
 
 namespace pset {
+namespace {
+
+// Lost entries may hold an earlier skip, so only the clock is beyond all of their versions: no name
+// gets a million in a second.
+std::string skip_versions(Duration wall_time) {
+  const int64_t count = std::chrono::ceil<std::chrono::seconds>(wall_time).count() * 1'000'000;
+  return encode(Batch{{Change{.skip = VersionSkip{Version(std::max<int64_t>(count, 0))}}}});
+}
+
+}  // namespace
 
 Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, LeaseGrantor grantor,
-                         Time now, Duration wall_time)
+                         Time now, Duration wall_time, bool may_lack_commits)
     : log_(log),
       applier_(applier),
       patience_(patience),
-      replicator_(log, patience, now, wall_time),
+      replicator_(log, patience, now, wall_time, may_lack_commits ? skip_versions(wall_time) : ""),
       grantor_(std::move(grantor)),
       judge_(log.membership(), applier.directory(), patience, log.term(), now),
       next_entry_(applier.directory()),
@@ -85,9 +95,8 @@ void Coordinator::note_turnout(Time now, Time started, const Tally& tally) {
   turnout_at_ = started;
 }
 
-Result<> Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
+void Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
   if (!planner_ && can_propose()) {
-    if (Result<> checked = check_plannable(applier_.directory()); !checked) return checked;
     planner_.emplace(applier_.directory(), applier_.index(), now, startup_spent_);
   }
   if (can_propose() && next_entry_.empty()) judge_.begin_turn();
@@ -100,7 +109,6 @@ Result<> Coordinator::tick(Time now, Duration wall_time, Questions& questions) {
   replicator_.tick(
       now, judge_.silence().standing().count(),
       [&](bool routine) { return bulletin(now, wall_time, routine); }, questions);
-  return {};
 }
 
 Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {

@@ -19,9 +19,9 @@ namespace pset {
 
 class Coordinator {
  public:
-  // `wall_time` is the time since the Unix epoch.
+  // `wall_time` is the time since the Unix epoch. One that `may_lack_commits` skips versions.
   Coordinator(Log& log, const Applier& applier, Patience& patience, LeaseGrantor grantor, Time now,
-              Duration wall_time);
+              Duration wall_time, bool may_lack_commits);
   [[nodiscard]] Term term() const { return replicator_.term(); }
   [[nodiscard]] Judge& judge() { return judge_; }
   void shorten(OustedLeases& waits) {
@@ -41,8 +41,7 @@ class Coordinator {
   // Takes the tally so far of one of this daemon's waves.
   [[nodiscard]] std::optional<Confirmation> count(Time now, const Wave& wave, const Tally& tally,
                                                   bool quorum);
-  // Fails if the log is malformed.
-  [[nodiscard]] Result<> tick(Time now, Duration wall_time, Questions& questions);
+  void tick(Time now, Duration wall_time, Questions& questions);
   // See Expiry::take_call().
   [[nodiscard]] std::optional<Address> take_call(Time now) {
     return expiry_.take_call(now, log_.membership().latest());

@@ -411,7 +411,7 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
 void Node::Machine::take_office(Time now) {
   coordinator_.emplace(log_, applier_, patience_,
                        LeaseGrantor(patience_.settings(), clock_, leased_family_), now,
-                       wall_time());
+                       wall_time(), election_.may_lack_commits());
   drop_lapse(self_.address);
   // Counts from before a longer gap may be of another silence.
   if (in_touch()) coordinator_->inherit(bulletin_, now - bulletin_at_);
@@ -442,11 +442,7 @@ void Node::Machine::run_role(Time now) {
       election_.give_way(now);
     }
   }
-  if (coordinator_) {
-    if (auto done = coordinator_->tick(now, wall_time(), questions_); !done)
-      effects_.stop = done.error();
-    return;
-  }
+  if (coordinator_) return coordinator_->tick(now, wall_time(), questions_);
   election_.tick(now, bulletin_.late, questions_);
   for (const NewWave& started : questions_) {
     const auto* shortfall = std::get_if<Shortfall>(&started.question);

@@ -84,7 +84,7 @@ std::optional<Alarm> NextEntry::foretell(Index index, const Batch& batch) const 
   bool meeting_follows = false;
   for (const SetChange& next : change.sets) {
     const SetPointer current = directory_.view().find(next.set.name);
-    if (!current) return std::nullopt;
+    if (!current || next.set.version != current->id.version.next()) return std::nullopt;
     Alarm::Doomed& doomed = alarm.sets.emplace_back(Alarm::Doomed{current->id});
     bool vacant = false;
     Holes places;

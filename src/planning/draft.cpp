@@ -226,7 +226,7 @@ SetChange Draft::describe(const std::string& name, Working set) {
                    .repair = set.repair,
                    .epoch = view_.epoch().next()};
   if (set.deleted) return change;
-  change.set.version = change.set.version.next();
+  change.set.version = view_.next_version(name);
   const SetPointer before = view_.find(name);
   if (set.created) {
     change.whole = true;

@@ -83,9 +83,10 @@ class Publisher {
     const View& view = directory_.view();
     const Version last = view.last_version(set.name);
     if (to_create_.contains(set.name)) {
-      if (set.version == Version() || set.version == last.next()) return {};
+      const Version next = view.next_version(set.name);
+      if (set.version == Version() || set.version == next) return {};
       return fail(PSET_CONFLICT, "this change creates {}, not {}",
-                  to_string(SetName{set.name, last.next()}), to_string(set));
+                  to_string(SetName{set.name, next}), to_string(set));
     }
     if (last == Version()) return fail(PSET_NOT_FOUND, "there is no set named {}", set.name);
     if (set.version == Version()) {

@@ -122,6 +122,7 @@ bool Base::valid() const {
 
 EncodedRecord make_record(Place place, const Write& write, std::optional<JobIdentity> job) {
   Record record{write.term, write.readable, write.commit, write.first, {}, std::move(job)};
+  record.torn = write.torn;
   std::string bytes(kRecordHeaderBytes, '\0');
   append_piece(bytes, record);
   for (const EntryPointer& entry : write.entries) {
@@ -153,6 +154,12 @@ bool is_unwritten(Place place, std::string_view header) {
   constexpr size_t kLastCheckedByte = 7;
   return is_room(header.substr(kLastCheckedByte)) ||
          is_room(header.substr(0, kSectorBytes - place.offset % kSectorBytes));
+}
+
+// A disk leaves out whole sectors, but a reader beside the writer can miss as little as a word.
+bool is_partly_unwritten(std::string_view record) {
+  return record.ends_with(kRoomByte) ||
+         record.find(std::string(sizeof(uint64_t), kRoomByte)) != std::string_view::npos;
 }
 
 bool is_intact(Place place, std::string_view bytes) {

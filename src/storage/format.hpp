@@ -70,7 +70,8 @@ struct Record {
   std::optional<Base> base;             // if so, the pieces are its snapshot's parts
   std::optional<JobIdentity> job;       // whose log this is; one record of a file says so
   std::vector<uint64_t> piece_offsets;  // in the file
-  PSET_FIELDS(term, readable, commit, first, base, job)
+  bool torn = false;
+  PSET_FIELDS(term, readable, commit, first, base, job, torn)
 };
 
 struct EncodedRecord {
@@ -87,6 +88,8 @@ struct EncodedRecord {
 [[nodiscard]] std::optional<uint64_t> record_size(Place place, std::string_view header);
 // Whether a write into room, cut short or missing its first sector, explains this bad header.
 [[nodiscard]] bool is_unwritten(Place place, std::string_view header);
+// The same for all the bytes of a bad record whose header is intact.
+[[nodiscard]] bool is_partly_unwritten(std::string_view record);
 // Whether all of a record's or a block's bytes are as they were written.
 [[nodiscard]] bool is_intact(Place place, std::string_view bytes);
 // From all of a record's bytes; nothing if they are damaged.

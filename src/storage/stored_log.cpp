@@ -93,12 +93,15 @@ Result<> StoredLog::replay() {
   end_ = {.salt = header_->salt, .offset = log_format::kFileHeaderBytes};
   const Result<uint64_t> written = file_.size_without_trailing(log_format::kRoomByte);
   if (!written) return tl::unexpected(written.error());
-  return replay_records(*written).map(
-      [&] { intact_size_ = *written <= end_.offset ? file_.size() : end_.offset; });
+  return replay_records(*written).map([&] {
+    const bool drops_bytes = *written > end_.offset;
+    intact_size_ = drops_bytes ? end_.offset : file_.size();
+    state_.torn = state_.torn || drops_bytes;
+  });
 }
 
 // A record is begun only after the one before is synced. So only the last can be torn, and a bad
-// one with anything but room after it is damage. `written` is where the room began when the file
+// one with anything but room after it is damage, as is one that has filled all of its room. `written` is where the room began when the file
 // was opened: a running daemon may be filling it, and a record's own last bytes may look like it.
 Result<> StoredLog::replay_records(uint64_t written) {
   const auto damaged_if = [&](bool damaged) {
@@ -115,7 +118,9 @@ Result<> StoredLog::replay_records(uint64_t written) {
     if (!bytes) return tl::unexpected(bytes.error());
     const std::optional<Record> record = log_format::parse_record(end_, *bytes);
     if (!record || !fits(*record)) {
-      damaged_if(record || end_.offset + *size < written);
+      const bool is_in_room = end_.offset + *size + kRecordHeaderBytes <= file_.size();
+      damaged_if(record || end_.offset + *size < written ||
+                 (is_in_room && !log_format::is_partly_unwritten(*bytes)));
       break;
     }
     last_record_ = *bytes;
@@ -172,7 +177,7 @@ void StoredLog::apply(const Record& record, uint64_t size) {
     for (const uint64_t offset : record.piece_offsets) entries_.push_back(offset);
   }
   const Index last(base.value + entries_.size());
-  state_ = {record.term, record.readable, std::clamp(record.commit, base, last), last, base};
+  state_ = {record.term, record.readable, std::clamp(record.commit, base, last), last, base, record.torn};
   end_.offset += size;
 }
 

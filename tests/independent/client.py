@@ -31,7 +31,7 @@ from typing import Any, Callable, Iterator
 
 import libpset
 from libpset import FOREVER, NO_VALUE, Library, Result, member_array, parent_arrays
-from record import CLOCKS, SET_LINE, STEPS, TOKEN_PREFIX, lines, read_set
+from record import CLOCKS, SET_LINE, STEPS, TOKEN_PREFIX, lines, read_set, row_of
 from session import Session
 
 LONG_MS = 6000  # well above the promised 2 s, so that the library's own limit is what shows
@@ -68,7 +68,7 @@ class Member:
             return
         op = self.random.choice(["lookup", "history"])
         name, version, _, _ = self.random.choice(known)
-        back = self.random.choice([-2, -1, 0, 0, 1, self.random.randrange(version)])
+        back = self.random.choice([-2, -1, 0, 0, 1, self.random.randrange(len(row_of(version)))])
         version = max(1, version - back)
         self.session.call(op, name.encode(), version, LONG_MS, name=name, version=version)
 
@@ -277,9 +277,10 @@ def versions_seen(records: Path) -> set[tuple[str, int]]:
 
 
 def versions_tried(records: Path) -> Iterator[tuple[str, int]]:
+    firsts = {1, *(row_of(version).start for _, version in versions_seen(records))}
     for path in records.rglob("*.jsonl"):
         for call in map(json.loads, lines(path, '"op":"publish"')):
-            yield from ((call["args"]["token"], version) for version in (1, 2))
+            yield from ((call["args"]["token"], first + more) for first in firsts for more in (0, 1))
             if (edit := call["args"]["edit"]) and call.get("status") == "OK":
                 yield edit["name"], edit["version"]
 
@@ -287,8 +288,11 @@ def versions_tried(records: Path) -> Iterator[tuple[str, int]]:
 def audit(session: Session, wanted: set[tuple[str, int]]) -> None:
     """Also asks for those versions of the layout's sets that nobody happened to see."""
     if any(session.call("latest", LONG_MS).status == "OK" for _ in range(10)):
-        wanted |= {(name, version) for name in ("ocean", "atmosphere", "coupled")
-                   for version in range(1, session.view[name].version + 1)}
+        for name in "ocean", "atmosphere", "coupled":
+            known = {version for other, version in wanted if other == name}
+            rows = {row.start: row
+                    for row in map(row_of, sorted({*known, session.view[name].version}))}
+            wanted |= {(name, version) for row in rows.values() for version in row}
         for name, version in sorted(wanted):
             session.call("history", name.encode(), version, LONG_MS, name=name, version=version)
 

@@ -1,6 +1,6 @@
 """Promises that compaction must keep: the history stays, and the log does not grow with it."""
 from record import Call, Record
-from versions import REFUSALS, Verdicts, first_sightings
+from versions import REFUSALS, Verdicts, first_sightings, names_made_twice
 
 # A snapshot with the ballast's names, the period before this one and this one, and a late start.
 LARGEST_LOG = 3 * 2**19
@@ -29,7 +29,7 @@ def log_stays_small(record: Record) -> Verdicts:
 
 def repeats_outlive_compaction(record: Record) -> Verdicts:
     """A change that took effect before a compaction is not tried afresh after it."""
-    sightings, versions = first_sightings(record), record.versions()
+    sightings, twice = first_sightings(record), names_made_twice(record)
     compactions = record.during("compacted")
     first: dict[str, Call] = {}
     for call in record.ops("publish"):
@@ -37,5 +37,5 @@ def repeats_outlive_compaction(record: Record) -> Verdicts:
         tried, seen = first.setdefault(token, call), sightings.get(token)
         if seen and seen.end < call.start and any(
                 tried.start < span.start and span.end < call.end for span in compactions):
-            afresh = call.status in REFUSALS or (token, 2) in versions
+            afresh = call.status in REFUSALS or token in twice
             yield f"{seen}, and then {call}" if afresh else None

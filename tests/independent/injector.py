@@ -15,7 +15,7 @@ from typing import Any, Iterable, Iterator
 from cables import Cable
 from cluster import Client, Cluster, address, freeze, node_of, thaw, until
 from loops import Workers
-from record import BALLAST_PREFIX
+from record import BALLAST_PREFIX, row_of
 
 FULL_CALM = 10.5  # long enough to judge the promise of 10 s
 LONGEST_RESUMPTION = 20  # the 10 s, a process timeout, a burst, and the time to be sure
@@ -279,5 +279,7 @@ class Injector:
         self.cluster.await_clients([self.cluster.start_client("inspector", n) for n in nodes])
         for node in nodes:
             with self.span("logged", nodes=[node]) as found:
-                untold = set(range(1, newest + 1)) - self.cluster.logged_versions(node)
+                told = self.cluster.logged_versions(node)
+                rows = {row.start: row for row in map(row_of, sorted({1, *told, newest}))}
+                untold = set().union(*rows.values()) - told
                 found["name"] = ", ".join(f"coupled@{version}" for version in sorted(untold))

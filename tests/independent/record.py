@@ -173,3 +173,9 @@ def load(folder: Path, skew: float = 0.0) -> Record:
         _read(record, path)
     record.calls.sort(key=lambda call: call.end)
     return record
+
+
+def row_of(version: int) -> range:
+    """The unbroken row of numbers that ends with it. After a restart that may have lost commits,
+    they skip to a multiple of a million, and no run gives a name so many."""
+    return range(version - (version - 1) % 10**6, version + 1)

@@ -1,9 +1,10 @@
 """Promises about versions and views. Each yields None for a case that holds, or what is wrong."""
 from bisect import bisect_left
+from collections import Counter
 from itertools import accumulate, pairwise
 from typing import Iterator
 
-from record import TOKEN_PREFIX, Call, Record, Version
+from record import TOKEN_PREFIX, Call, Record, Version, row_of
 
 Verdicts = Iterator[str | None]
 REFUSALS = ("CONFLICT", "NO_QUORUM", "UNREACHABLE", "BAD_ARGUMENT")  # each says: nothing changed
@@ -24,9 +25,11 @@ def one_list(record: Record) -> Verdicts:
 
 def one_order(record: Record) -> Verdicts:
     """Versions rise with epochs, and a view holds the newest version made by its epoch."""
+    successors: dict[tuple[str, int], Version] = {}
     versions = record.versions()
     for (_, older), (_, newer) in pairwise(sorted(versions.items())):
         if older.name == newer.name:
+            successors[older.name, older.version] = newer
             yield None if older.epoch < newer.epoch else f"{older!r} is not before {newer!r}"
     first: dict[int, Call] = {}
     for call in record.calls:
@@ -35,7 +38,7 @@ def one_order(record: Record) -> Verdicts:
             yield None if witness.sets == call.sets else f"views differ: {witness} and {call}"
     for epoch, call in first.items():
         for held in call.sets.values():
-            successor = versions.get((held.name, held.version + 1))
+            successor = successors.get((held.name, held.version))
             current = held.epoch <= epoch and (not successor or successor.epoch > epoch)
             yield None if current else f"{held} does not belong in the view of {call}"
 
@@ -161,17 +164,24 @@ def durable_majority(record: Record) -> Verdicts:
                 f"only nodes {nodes} of {min(sizes)} had synced {token} by {call}")
 
 
+def names_made_twice(record: Record) -> set[str]:
+    counts: Counter[str] = Counter()
+    for name, number in record.versions():
+        counts[name] += len(row_of(number))
+    return {name for name, count in counts.items() if count > 1}
+
+
 def honest_publish(record: Record) -> Verdicts:
     """A change is applied whole and at most once, and its last status tells the truth."""
     versions, sightings = record.versions(), first_sightings(record)
-    is_audited = bool(audited(record))
+    is_audited, twice = bool(audited(record)), names_made_twice(record)
+    earliest = {name: versions[name, number] for name, number in sorted(versions, reverse=True)}
     tries: dict[str, list[Call]] = {}
     for call in record.ops("publish"):
         tries.setdefault(call.args["token"], []).append(call)
     for token, calls in tries.items():
-        last, made = calls[-1], versions.get((token, 1))
-        again = [number for number in (2, 3) if (token, number) in versions]
-        yield f"applied twice: {last}" if again else None
+        last, made = calls[-1], earliest.get(token)
+        yield f"applied twice: {last}" if token in twice else None
         if last.status in REFUSALS or all(call.status == "EVICTED" for call in calls):
             yield None if token not in sightings else (
                 f"{token} took effect after {[call.status for call in calls]}: {last}")

@@ -154,6 +154,7 @@ void AnswerChecker::check_lookup(const SetName& set, const Answer& answer) const
   require(!answer.set || answer.set->id == set, "a lookup gave another version than was named");
   require(answer.status != PSET_SUPERSEDED || given > set.version,
           "{}@{} is called superseded, but nothing newer was given", set.name, set.version.value);
+  if (answer.status == PSET_NOT_FOUND && truth_.was_skipped(set)) return;
   require((answer.status != PSET_NOT_YET && answer.status != PSET_NOT_FOUND) || given < set.version,
           "{}@{} is called unknown, after version {} was given", set.name, set.version.value,
           given.value);

@@ -12,6 +12,8 @@ void SetModel::apply(const Change& change) {
   for (const Departed& departed : change.departed) {
     for (const uint32_t process : expand(departed.processes)) live_.erase(ProcessId(process));
   }
+  if (change.skip) skipped_ = std::max(skipped_, change.skip->beyond);
+  if (change.skip) skipped_at_ = epoch_;
   if (!change.sets.empty()) epoch_ = epoch_.next();
   const bool repair = change.author == ProcessId() && change.outcomes.empty();
   for (const SetChange& set : change.sets) change_set(set, repair);
@@ -51,8 +53,10 @@ void SetModel::change_set(const SetChange& change, bool repair) {
   std::vector<SetVersion>& versions = sets_[name];
   if (current_set) versions.back().gone = epoch_;
   if (change.deleted) return;
-  require(version.value == versions.size() + 1, "{}@{} follows version {}", name, version.value,
-          versions.size());
+  const Version last = last_version(name);
+  const bool skips = skipped_at_ && (versions.empty() || versions.back().made <= *skipped_at_);
+  require(skips ? version > std::max(last, skipped_) : version == last.next(),
+          "{}@{} follows version {}", name, version.value, last.value);
 
   List members = change.whole ? List() : before;
   for (const Splice& splice : change.splices) {
@@ -69,7 +73,7 @@ void SetModel::change_set(const SetChange& change, bool repair) {
     }
   }
   versions.push_back(
-      {.members = std::move(members), .made = epoch_, .repair = change.repair, .parents = parents});
+      {.number = version, .members = std::move(members), .made = epoch_, .repair = change.repair, .parents = parents});
 }
 
 void SetModel::meet(const Met& met) {
@@ -127,7 +131,13 @@ void SetModel::check_whole(const std::string& name, const SetVersion& set) const
 const SetModel::SetVersion& SetModel::committed(const SetName& set) const {
   require(set.version.value >= 1 && set.version <= last_version(set.name),
           "{}@{} was shown, but is not committed", set.name, set.version.value);
-  return sets_.at(set.name)[set.version.value - 1];
+  require(!was_skipped(set), "{}@{} was shown, but was skipped", set.name, set.version.value);
+  return *std::ranges::lower_bound(sets_.at(set.name), set.version, {}, &SetVersion::number);
+}
+
+bool SetModel::was_skipped(const SetName& set) const {
+  return set.version < last_version(set.name) &&
+         !std::ranges::binary_search(sets_.at(set.name), set.version, {}, &SetVersion::number);
 }
 
 const SetModel::SetVersion* SetModel::current(const std::string& name) const {
@@ -139,7 +149,7 @@ const SetModel::SetVersion* SetModel::current(const std::string& name) const {
 
 Version SetModel::last_version(const std::string& name) const {
   const auto found = sets_.find(name);
-  return Version(found == sets_.end() ? 0 : found->second.size());
+  return found == sets_.end() || found->second.empty() ? Version() : found->second.back().number;
 }
 
 void SetModel::check(const Set& set) const {
@@ -154,7 +164,7 @@ void SetModel::check(const View& view) const {
   for (const auto& [name, versions] : sets_) {
     const auto later = std::ranges::upper_bound(versions, epoch, {}, &SetVersion::made);
     const bool exists = later != versions.begin() && std::prev(later)->gone > epoch;
-    const Version expected(exists ? later - versions.begin() : 0);
+    const Version expected = exists ? std::prev(later)->number : Version();
     const SetPointer set = view.find(name);
     require((set ? set->id.version : Version()) == expected, "a view of epoch {} lacks {}@{}",
             epoch.value, name, expected.value);

@@ -21,6 +21,7 @@ class SetModel {
     int64_t kept = PSET_NO_VALUE;  // what it must give if no member had a value
   };
   struct SetVersion {
+    Version number;
     List members;
     Epoch made;
     Epoch gone{UINT64_MAX};  // the first epoch without it
@@ -45,6 +46,7 @@ class SetModel {
   [[nodiscard]] const Fate* fate(RequestId request) const;
   // Fails the simulation if that version was never committed.
   [[nodiscard]] const SetVersion& committed(const SetName& set) const;
+  [[nodiscard]] bool was_skipped(const SetName& set) const;
   // Null if there is no such set now.
   [[nodiscard]] const SetVersion* current(const std::string& name) const;
   [[nodiscard]] Version last_version(const std::string& name) const;
@@ -64,6 +66,8 @@ class SetModel {
   void check_whole(const std::string& name, const SetVersion& set) const;
 
   Epoch epoch_;
+  Version skipped_;  // new versions must be above it
+  std::optional<Epoch> skipped_at_;
   bool ended_ = false;
   std::map<std::string, std::vector<SetVersion>> sets_;
   std::map<std::string, std::vector<int64_t>> values_;

@@ -96,12 +96,16 @@ int diff(const Context& context, const DiffOptions& options) {
   SetName from_name = parse_set_name(options.from);
   const SetName to_name = options.to.empty() ? SetName{from_name.name} : parse_set_name(options.to);
   Replay replay(context.dir);
-  replay.run([](const Event& /*event*/) {});
+  Version last_but_one;
+  replay.run([&](const Event& event) {
+    const Version before = replay.before().last_version(from_name.name);
+    if (event.kind == EventKind::kVersion &&
+        before != replay.directory().view().last_version(from_name.name)) {
+      last_but_one = before;
+    }
+  });
   // A name alone asks for its last change, and not for a version against itself.
-  if (const Version last = replay.directory().view().last_version(from_name.name);
-      options.to.empty() && from_name.version == Version() && last > Version(1)) {
-    from_name.version = last.previous();
-  }
+  if (options.to.empty() && from_name.version == Version()) from_name.version = last_but_one;
   const SetPointer from = version_of(replay, from_name);
   const SetPointer to = version_of(replay, to_name);
 

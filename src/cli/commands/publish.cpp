@@ -173,7 +173,7 @@ class ChangeBuilder {
 
   [[nodiscard]] uint64_t version(const SetName& set) {
     if (created_.contains(set.name)) {
-      return set.version == Version() ? view_.view->last_version(set.name).next().value
+      return set.version == Version() ? view_.view->next_version(set.name).value
                                       : set.version.value;
     }
     const uint64_t latest = pset_set_version(set_in(view_, set.name).get());

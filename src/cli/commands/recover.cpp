@@ -66,8 +66,8 @@ int recover(const Context& context, const RecoverOptions& options) {
     throw Failure(
         PSET_BAD_ARGUMENT,
         "recovery goes on without the missing daemons' logs. If those and the empty or old "
-        "disks make half of the roster, it can lose committed versions and use their numbers "
-        "again. If the daemons can't be brought back, repeat this with {}",
+        "disks make half of the roster, it can lose committed versions. "
+        "If the daemons can't be brought back, repeat this with {}",
         kRiskFlag);
   }
   Daemon daemon = must(find_daemon(context.dir));

@@ -126,7 +126,7 @@ class Chronicler {
       const SetPointer current = replay_.directory().view().find(change.set.name);
       set.deleted = !current;
       if (!current) continue;
-      set.times.push_back(event.time);
+      set.times.emplace_back(change.set.version, event.time);
       set.size = current->members.size();
       set.vacancies = current->members.vacancies();
       ++story_.versions;

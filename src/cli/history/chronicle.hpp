@@ -35,7 +35,7 @@ struct Milestone {
 };
 
 struct SetStory {
-  std::vector<Duration> times;  // of each version
+  std::vector<std::pair<Version, Duration>> times;
   uint32_t size = 0;            // of the last
   uint32_t vacancies = 0;
   bool deleted = false;

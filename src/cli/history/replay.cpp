@@ -73,7 +73,7 @@ Event event_for(WorldEnd end) {
 
 bool is_renewal(const Change& change) {
   return std::ranges::all_of(change.sets, [](const SetChange& set) {
-    return !set.whole && set.splices.empty() && set.set.version != Version(1);
+    return !set.whole && set.splices.empty() && !set.is_first();
   });
 }
 
@@ -95,8 +95,7 @@ std::string reason_for(const Move& move, const Reserves& reserves) {
 
 // For an epoch with no departure and no publish.
 const char* explain_unasked(const Change& change) {
-  const auto is_first = [](const SetChange& set) { return set.set.version == Version(1); };
-  if (std::ranges::any_of(change.sets, is_first)) return "formed from the layout";
+  if (std::ranges::any_of(change.sets, &SetChange::is_first)) return "formed from the layout";
   return is_renewal(change) ? "renewed on request" : "spares filled vacant ranks";
 }
 
@@ -307,6 +306,9 @@ std::vector<Event> Replay::explain(const Change& change) const {
     if (!failure) continue;
     note(EventKind::kControl, "its ranks started anew, since " + failure->describe(), kLauncher);
     events.back().nodes.set(outcome.block->node);
+  }
+  if (change.skip) {
+    note(EventKind::kControl, "commits may have been lost, so version numbers skip ahead", kCoordinator);
   }
   if (change.hold) {
     note(EventKind::kControl, change.hold->held ? "evictions held" : "evictions resumed",

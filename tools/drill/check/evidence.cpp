@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "history/skips.hpp"
+
 namespace pset::drill {
 namespace {
 
@@ -87,11 +89,12 @@ void Evidence::find_removals() {
   for (const auto& [id, attempts] : proposals) {
     if (attempts.refused()) continue;
     for (const ProposedEdit& edit : attempts.proposal->edits) {
-      swaps.insert({{edit.set, edit.version + 1}, {&attempts, &edit}});
+      swaps.insert({{edit.set, successor(edit.set, edit.version)}, {&attempts, &edit}});
     }
   }
   for (uint32_t set = 0; set < versions.size(); ++set) {
     if (job.sets[set].kind > SetKind::kSample) continue;
+    uint64_t last = 0;
     for (auto& [version, known] : versions[set]) {
       const std::vector<uint32_t> after = known.list();
       std::set<uint32_t> swapped;
@@ -102,7 +105,8 @@ void Evidence::find_removals() {
             edit->rank < after.size() && std::ranges::count(edit->incoming, after[edit->rank]) > 0;
         known.by_load |= !attempts->proposal->occurrence && (attempts->succeeded() || shows);
       }
-      const KnownVersion* before = find(set, version - 1);
+      const KnownVersion* before = successor(set, last) == version ? find(set, last) : nullptr;
+      last = version;
       if (before == nullptr || known.members == nullptr) continue;
       // The load's changes to a sample set can't be told from repairs if their record is lost.
       if (job.sets[set].kind == SetKind::kSample && !job.unrecorded.empty()) continue;
@@ -117,6 +121,17 @@ void Evidence::find_removals() {
 const KnownVersion* Evidence::find(uint32_t set, uint64_t version) const {
   const auto found = versions[set].find(version);
   return found == versions[set].end() ? nullptr : &found->second;
+}
+
+uint64_t Evidence::successor(uint32_t set, uint64_t version) const {
+  const auto next = versions[set].upper_bound(version);
+  const bool skips = next != versions[set].end() && next->first == first_in_row(next->first);
+  return skips ? next->first : version + 1;
+}
+
+bool Evidence::is_skipped(uint32_t set, uint64_t version) const {
+  const auto next = versions[set].lower_bound(version);
+  return next != versions[set].end() && version < first_in_row(next->first);
 }
 
 uint64_t Evidence::version_at(uint32_t set, uint64_t epoch) const {

@@ -68,6 +68,10 @@ class Evidence {
   std::map<MeetingName, std::vector<const Call*>> meetings;  // the calls that succeeded, in order
 
   [[nodiscard]] const KnownVersion* find(uint32_t set, uint64_t version) const;
+  // One more, unless the next that is known is the first after a skip.
+  [[nodiscard]] uint64_t successor(uint32_t set, uint64_t version) const;
+  // Whether it lies between the known versions before a skip and those after it.
+  [[nodiscard]] bool is_skipped(uint32_t set, uint64_t version) const;
   // The set's newest known version as of `epoch`; 0 if there is none.
   [[nodiscard]] uint64_t version_at(uint32_t set, uint64_t epoch) const;
   // The highest epoch that any process had been given by then.

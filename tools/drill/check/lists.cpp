@@ -75,6 +75,7 @@ void check_nothing_lost(const Evidence& evidence, Findings& findings) {
   for (const Call& call : evidence.history.calls) {
     const bool fetches = call.op == Op::kLookup || call.op == Op::kHistory || call.op == Op::kAudit;
     if (!fetches || (call.status != PSET_NOT_FOUND && call.status != PSET_NOT_YET)) continue;
+    if (call.op == Op::kAudit && evidence.is_skipped(call.set, call.version)) continue;
     // Processes ask only for versions that their view shows to exist. A daemon that has started
     // again may not have caught up with them, unless it has just answered a 'latest'.
     const Timeline::Node& node = evidence.timeline.node_of(call.slot);

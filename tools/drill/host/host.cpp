@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <sys/signalfd.h>
 
+#include "history/skips.hpp"
+
 namespace pset::drill {
 namespace {
 
@@ -171,9 +173,11 @@ void Host::audit(Actor& actor, uint32_t set, uint64_t version) {
   for (; actor.held() && set < audited; ++set, version = 1) {
     const uint64_t newest = pset_view_version(actor.held()->view.get(), stage_.name_of(set));
     if (version > newest) continue;
-    const uint64_t next = version + 1 + newest * audited / kMostAudited;
-    return errands_.fetch(actor, Op::kAudit, set, version,
-                          [this, &actor, set, next](const Call&) { audit(actor, set, next); });
+    const uint64_t row = first_in_row(newest);
+    const uint64_t next = version + 1 + (version < row ? version : newest - row + 1) * audited / kMostAudited;
+    return errands_.fetch(actor, Op::kAudit, set, version, [=, this, &actor](const Call& call) {
+      audit(actor, set, call.ok() ? next : std::max(next, row));
+    });
   }
   report_finished();
 }

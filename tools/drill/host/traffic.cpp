@@ -1,5 +1,7 @@
 #include "host/traffic.hpp"
 
+#include "history/skips.hpp"
+
 namespace pset::drill {
 namespace {
 
@@ -69,7 +71,7 @@ void Traffic::issue(const ScriptedLoad& load, Actor& actor) {
 void Traffic::look_up(Actor& actor, uint32_t set, double skew) {
   const uint64_t newest = pset_view_version(actor.held()->view.get(), stage_.name_of(set));
   if (newest == 0) return;
-  const uint64_t version = newest - random_.zipf(newest, skew);
+  const uint64_t version = newest - random_.zipf(newest - first_in_row(newest) + 1, skew);
   errands_.fetch(actor, Op::kLookup, set, version, [this, &actor, set, version](const Call& call) {
     if (call.status == PSET_SUPERSEDED && actor.held()) {
       errands_.fetch(actor, Op::kHistory, set, version);

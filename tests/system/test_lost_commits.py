@@ -1,0 +1,114 @@
+"""No version number is used again where pset can know that commits may have been lost."""
+
+import json
+import shutil
+
+import pset
+import pytest
+from by_hand import Job
+from harness import PATIENCE_S, eventually
+
+ROOM = b"\xa5"
+
+
+@pytest.fixture
+def job(make_cluster):
+    """Only nodes 1 and 2 have committed ice@1 and land@2. All three daemons are down."""
+    made = Job(make_cluster(), [1, 2, 3]).begin()
+    assert create(made, "land", 1) == 1
+    eventually(lambda: b"land" in (made.dir(3) / "log").read_bytes())
+    made.kill(3)
+    eventually(lambda: made.pset(1, "publish", *"delete land create land none".split(),
+                                 "create", "ice", "none").returncode == 0)
+    made.kill(1, 2)
+    return made
+
+
+def create(job, name, node=3):
+    job.await_latest(node)
+    assert job.pset(node, "publish", "create", name, "none").returncode == 0
+    return json.loads(job.pset(node, "get", name, "--json").stdout)["version"]
+
+
+def spoil_last_record(job, node, spoil):
+    """That with ice@1. A later one can only have the commit index, and is left out."""
+    log = job.dir(node) / "log"
+    data, end = log.read_bytes(), 36
+    while end <= (at := data.rindex(b"ice")):
+        end += 16 + int.from_bytes(data[end:end + 4], "little")
+    log.write_bytes((data[:at] + spoil(data[at:end])).ljust(len(data), ROOM))
+
+
+def recover_without_node_1(job):
+    shutil.rmtree(job.dir(2))
+    job.start(2)
+    job.start(3)
+    assert job.pset(3, "recover", "--accept-losing-commits").returncode == 0
+
+
+def test_recover_uses_no_lost_version_again(job):
+    recover_without_node_1(job)
+    assert (first := create(job, "ice")) > 1
+    assert job.pset(3, "publish", "delete", "land").returncode == 0
+    assert create(job, "land") == first
+    for lost in "ice@1", "land@2":
+        assert f"the next version is {first}" in job.pset(3, "get", lost).stderr
+    assert job.pset(3, "get", "land@1").returncode == 0
+    assert json.loads(job.pset(3, "diff", "land", "--json").stdout)["from"]["set"] == "land@1"
+    assert "version numbers skip ahead" in job.pset(3, "log").stdout
+
+
+def test_a_second_recovery_that_loses_the_first_uses_none_of_its_versions(job):
+    old = shutil.copy(job.dir(3) / "log", job.cluster.folder)
+    recover_without_node_1(job)
+    lost = create(job, "ice")
+    job.kill(2, 3)
+    shutil.copy(old, job.dir(3))
+    recover_without_node_1(job)
+    assert create(job, "ice") > lost
+
+
+def test_a_process_follows_a_skip_and_reads_all_versions_on_both_sides(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+    made = []
+    with pset.attach(job.dir(3), rank=0, timeout=PATIENCE_S) as me:
+        for recovers in False, True:
+            if recovers:
+                job.kill(1, 2, 3)
+                recover_without_node_1(job)
+                job.await_latest(3)
+            for _ in range(70):
+                made.append(me.publish(pset.Change().create("ice", []))["ice"].version)
+                me.publish(pset.Change().delete("ice", made[-1]))
+            create(job, f"mark{recovers}")
+            eventually(lambda: b"mark" in (job.dir(3) / "log").read_bytes())
+        assert made[70] > 10**6
+        assert [me.history("ice", version).version for version in made] == made
+
+
+def test_last_records_that_pass_for_torn_on_half_of_the_disks_reuse_no_version(job):
+    for node in 1, 2:
+        spoil_last_record(job, node, lambda rest: b"")
+    for node in 1, 2:  # a start cuts the record, and the next must still know of it
+        job.start(node).terminate()
+        job.daemons[node].wait(PATIENCE_S)
+    for node in job.nodes:
+        job.start(node)
+    assert create(job, "ice") > 1
+
+
+def test_one_torn_disk_of_three_skips_nothing(job):
+    spoil_last_record(job, 1, lambda rest: b"")
+    for node in job.nodes:
+        job.start(node)
+    assert create(job, "sea") == 1
+    assert job.pset(3, "get", "ice@1").returncode == 0
+
+
+def test_the_job_waits_if_the_last_record_has_rotted_on_half_of_the_disks(job):
+    for node in 1, 2:
+        spoil_last_record(job, node, lambda rest: b"j" + rest[1:-1] + b"j")
+    for node in job.nodes:
+        job.start(node)
+    assert all((job.dir(node) / "log.damaged.1").exists() for node in (1, 2))
+    eventually(lambda: "too many logs are lost" in job.pset(3, "status").stdout)
