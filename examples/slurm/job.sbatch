@@ -34,6 +34,7 @@ drain() { # after a task; Slurm then kills what it has left
 }
 
 daemon() {
+  has_disk || exit 2
   while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do :; done &
   for _ in {1..5}; do # again, if a signal killed it
     psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
@@ -41,7 +42,10 @@ daemon() {
       break || (($? > 128)) || break
     sleep 0.1 # if that was Slurm, it kills this script next, and would miss a new daemon
   done
-  is_keeper || return 0
+  if ! is_keeper; then
+    ! stands_in || save || true
+    return
+  fi
   kill -KILL $! 2>/dev/null || true
   save || true
   trap - TERM
@@ -67,12 +71,39 @@ epilog() { # after the daemon, however that ends
 }
 
 save() { # a log and its archive go together, so one link picks both
-  local copy=$shared/saved.$SLURMD_NODENAME
-  is_ours && [[ $PSET_DIR/log -nt $shared/log ]] || return 0
-  mkdir -p "$copy" &&
-    find "$PSET_DIR" -maxdepth 1 -regex '.*/\(log\|archive\)' -exec cp -pt "$copy" {} + &&
-    ln -sfn "${copy##*/}" "$shared/saved" || return
+  local copy=$shared/saved.$SLURMD_NODENAME best
+  is_ours && [[ -e $PSET_DIR/log ]] || return 0
+  if ! cmp -s {"$PSET_DIR","$copy"}/log; then
+    mkdir -p "$copy" && cp -p "$PSET_DIR/log" "$copy/new" &&
+      find "$PSET_DIR" -maxdepth 1 -name archive -exec cp -pt "$copy" {} + &&
+      mv "$copy"/{new,log} || return
+  fi
+  # Other nodes choose at the same time, so whoever moves the link looks again.
+  until best=$(best_copy) && [[ $shared/saved -ef $shared/$best ]]; do
+    ln -sfn "$best" "$shared/saved" || return
+  done
   ln -sf saved/{log,archive} "$shared" || true
+}
+
+best_copy() { # the first that has the job's end, or else the one with the last event
+  local log
+  cd "$shared"
+  for log in saved.*/log; do if end_in "${log%/*}"; then echo "${log%/*}" && return; fi; done
+  for log in saved.*/log; do
+    echo "${log%/*} $(pset log --dir "${log%/*}" --all --last 1 --json 2>/dev/null | grep -oP '"index":\K\d+')"
+  done | sort --key 2n | awk 'END { print $1 }'
+}
+
+stands_in() { # one more node saves a log that has the end, in case no keeper's disk took that
+  [[ ! -e $shared/stand-in && -e $PSET_DIR/_pset.ended ]] &&
+    pset log --last 1 &>/dev/null && mkdir "$shared/stand-in" 2>/dev/null
+}
+
+has_disk() {
+  [[ ${PSET_TMPDIR-} || ! $(stat --file-system --format %T /tmp) =~ ^(tmpfs|ramfs)$ ]] && return
+  echo "/tmp on $SLURMD_NODENAME is in memory, where a power cut would lose the job's log. Set" \
+    "PSET_TMPDIR to a folder on each node's own disk, or to /tmp to accept that." >&2
+  return 1
 }
 
 end_in() { # whether the job has ended; sets `end` to the line that says so, and `status`
@@ -96,12 +127,22 @@ case $role in drain | daemon | epilog) "$role"; exit ;; esac
 
 # ---- On the first node ----
 
+# Slurm sets these variables only where they apply, so they may be of the job that submitted this one.
+facts=$(scontrol --oneliner show job "$SLURM_JOB_ID" | grep "^JobId=$SLURM_JOB_ID ") || true
+if [[ $facts =~ .*\ Restarts=([0-9]+)\ BatchFlag= ]]; then
+  export SLURM_RESTART_COUNT=${BASH_REMATCH[1]}
+  [[ $facts == "JobId=$SLURM_JOB_ID ArrayJobId="* ]] || unset "${!SLURM_ARRAY_@}"
+fi
+[[ ${SLURM_JOB_ID_HET_GROUP_0-} == "$SLURM_JOB_ID" ]] || unset SLURM_HET_SIZE SLURM_JOB_ID_HET_GROUP_0
+unset PSET_JOB_ID adding
+has_disk || exit 2
+
 export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID
 [[ ! ${SLURM_ARRAY_JOB_ID-} ]] || job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID # not the whole array
 export PSET_JOB=$SLURM_JOB_ID.$restarts
 export PSET_DIR shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
 mkdir -m 700 "$shared"
-PSET_DIR=$(mktemp -d "/tmp/pset-$PSET_JOB.XXXXXXXXXX") # a name that no other user can take first
+PSET_DIR=$(mktemp -d "${PSET_TMPDIR:-/tmp}/pset-$PSET_JOB.XXXXXXXXXX") # a name that no other user can take first
 ln -s "$PSET_DIR" "$shared/local"
 for role in launcher task drain daemon epilog; do install -m 700 "$0" "$shared/$role"; done
 cat >"$shared/input"
@@ -145,7 +186,11 @@ finish() {
 }
 
 # One bad node fails the start of a whole step, in spite of --no-kill. Only bad input would recur.
-[[ -d $1 ]] || pset init --layout "$1" || status=$(($? == 2 ? 2 : 75)) finish
+if [[ ! -d $1 ]]; then
+  pset init --layout "$1" >"$shared/begun" || status=$(($? == 2 ? 2 : 75)) finish
+  cat "$shared/begun"
+fi
+if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
 
 {
   "${step[@]}" --task-epilog="$shared/drain" "${runner[@]}" "${@:2}" || has_started || aborted=yes
