@@ -59,3 +59,7 @@ A second model checked that argument, and it holds: the expected failure's steps
 `pset_attach` took the last run's note of the end at once, so a rank could exit with 0 and no work done. It now goes by the same rule. A new daemon gets 5 s, or a third of
 the call's timeout. Then the attach gets `PSET_ENDED`, or `PSET_UNREACHABLE` if `pset wait` has given that status there. An observer gets the end at once.
 What is left is a process that is earlier than that beside an uncollected status, or that meets the last run's daemon in its last seconds. Each is just like a late spare of that run.
+
+## Since then
+
+The marks and the survey above are gone: [an end that is older than its caller needs the run's id](bugs/last-runs-end-taken.md).

@@ -131,10 +131,11 @@ case $role in drain | daemon | epilog) "$role"; exit ;; esac
 facts=$(scontrol --oneliner show job "$SLURM_JOB_ID" | grep "^JobId=$SLURM_JOB_ID ") || true
 if [[ $facts =~ .*\ Restarts=([0-9]+)\ BatchFlag= ]]; then
   export SLURM_RESTART_COUNT=${BASH_REMATCH[1]}
+  ((SLURM_RESTART_COUNT)) || unset SLURM_RESTART_COUNT
   [[ $facts == "JobId=$SLURM_JOB_ID ArrayJobId="* ]] || unset "${!SLURM_ARRAY_@}"
 fi
 [[ ${SLURM_JOB_ID_HET_GROUP_0-} == "$SLURM_JOB_ID" ]] || unset SLURM_HET_SIZE SLURM_JOB_ID_HET_GROUP_0
-unset PSET_JOB_ID adding
+unset PSET_{JOB_ID,LAUNCH,SUPERVISED,WORLD_RANK} adding
 has_disk || exit 2
 
 export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID

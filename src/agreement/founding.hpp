@@ -23,6 +23,7 @@ class Founding {
   [[nodiscard]] Time deadline() const;
 
   [[nodiscard]] const std::optional<Result<>>& fate() const { return fate_; }
+  [[nodiscard]] uint32_t diskless() const { return census_.diskless.value_or(Bitmap()).count(); }
   [[nodiscard]] Turnout turnout() const { return census_.turnout(); }
 
  private:

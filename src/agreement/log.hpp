@@ -165,7 +165,7 @@ class Log {
   bool durable_readable_;
   bool torn_;
   bool handed_torn_ = false;  // the start has cut the torn record, so only a write keeps the fact
-  bool handed_all_ = false;  // the last write reached the end that the log had then
+  bool handed_all_ = false;   // the last write reached the end that the log had then
   bool writing_ = false;
   Time handed_at_{};
   Time overdue_at_ = kNever;  // of the write under way, once the job has committed without it

@@ -24,8 +24,10 @@ bool Tally::merge(const Tally& other) {
   diverged.merge(other.diverged);
   current.merge(other.current);
   stopping.merge(other.stopping);
-  if (other.cleared) (cleared ? *cleared : cleared.emplace()).merge(*other.cleared);
-  if (other.torn) (torn ? *torn : torn.emplace()).merge(*other.torn);
+  for (const auto rare : {&Tally::cleared, &Tally::torn, &Tally::diskless}) {
+    std::optional<Bitmap>& own = this->*rare;
+    if (const auto& theirs = other.*rare) (own ? *own : own.emplace()).merge(*theirs);
+  }
   best = std::max(best, other.best);
   best_voteless = std::max(best_voteless, other.best_voteless);
   if (other.ballots.empty()) return news;

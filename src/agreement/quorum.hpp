@@ -51,7 +51,8 @@ struct Tally {
   Bitmap stopping;  // for a Beat: have been signalled, and would like to exit
   // For a Beat that tells of a wait for leases: extend none for slots ousted up to its `upheaval`.
   std::optional<Bitmap> cleared;  // absent, and so no cost, in all other replies
-  std::optional<Bitmap> torn;     // for a Vote: have dropped a last record, and are not admitted yet
+  std::optional<Bitmap> torn;  // for a Vote: have dropped a last record, and are not admitted yet
+  std::optional<Bitmap> diskless;  // for a Census: have their logs in memory
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -69,7 +70,8 @@ struct Tally {
   }
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
-              ballots, voteless, best, best_voteless, diverged, assent, current, stopping, cleared, torn)
+              ballots, voteless, best, best_voteless, diverged, assent, current, stopping, cleared,
+              torn, diskless)
 };
 struct Tally::Encoded : Tally {};
 

@@ -18,7 +18,8 @@ constexpr int kSlowestSeatInTimeouts = 10;  // five of TCP's retries
 
 }  // namespace
 
-Replicator::Replicator(Log& log, Patience& patience, Time now, Duration wall_time, std::string batch)
+Replicator::Replicator(Log& log, Patience& patience, Time now, Duration wall_time,
+                       std::string batch)
     : log_(log),
       patience_(patience),
       term_(log.term()),

@@ -90,6 +90,7 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   tally.yes = tally.alive;
   if (log_.readable()) tally.readable = tally.alive;
   if (log_.torn() && std::holds_alternative<Vote>(wave.question)) tally.torn = tally.alive;
+  if (diskless_ && std::holds_alternative<Census>(wave.question)) tally.diskless = tally.alive;
   if (membership.good_standing()) tally.standing = tally.alive;
   // A worse log may have an older roster, in which some who answered the operator have no seat.
   const std::optional<LogPosition> last = last_of_candidate(wave);

@@ -46,6 +46,7 @@ class Voter {
   [[nodiscard]] bool is_stuck() const {
     return progress_.stuck && progress_.term == log_.term() && log_.matched() < progress_.goal;
   }
+  void note_diskless() { diskless_ = true; }
 
  private:
   // kAssent is a yes that the disk does not back, or not yet.
@@ -90,6 +91,7 @@ class Voter {
   LogPosition vouched_from_;  // the worst log for which that word counts
   Progress progress_;
   bool presumed_stuck_ = false;
+  bool diskless_ = false;
   bool stopping_ = false;
   Index cleared_;
   Index backlog_;  // what was committed by its first beat

@@ -1,5 +1,6 @@
 #include "base/job_identity.hpp"
 
+#include <charconv>
 #include <cstdlib>
 #include <initializer_list>
 
@@ -34,7 +35,20 @@ std::string scheduled_job() {
 
 JobDigests JobIdentity::digests() const { return {hash_bytes(name), hosts}; }
 
-JobClaim JobClaim::from_environment() { return {first_set({"PSET_JOB"}), scheduled_job()}; }
+JobClaim JobClaim::from_environment() {
+  const std::string id = first_set({"PSET_JOB_ID"});
+  return {first_set({"PSET_JOB"}), scheduled_job(),
+          id.empty() ? JobId() : parse_job_id(id).value_or(JobId(UINT64_MAX))};
+}
+
+std::optional<JobId> parse_job_id(std::string_view text) {
+  JobId id;
+  const char* end = text.data() + text.size();
+  const bool whole = std::from_chars(text.data(), end, id.value, 16).ptr == end;
+  return whole && id != JobId() ? std::optional(id) : std::nullopt;
+}
+
+void claim_run(JobId run) { ::setenv("PSET_JOB_ID", fmt::format("{:016x}", run.value).c_str(), 1); }
 
 std::string describe_job(std::string_view name) {
   return name.empty() ? "an unnamed job" : fmt::format("job {:?}", name);

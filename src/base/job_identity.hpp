@@ -1,10 +1,12 @@
 // What tells one job from another, even before either has begun.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/codec.hpp"
+#include "base/ids.hpp"
 
 namespace pset {
 
@@ -24,14 +26,20 @@ struct JobIdentity {
   PSET_FIELDS(name, hosts)
 };
 
-// What a process's environment says of the job that it is in. Either may be empty.
+// What a process's environment says of the job that it is in. Each part may be empty.
 struct JobClaim {
   std::string chosen;     // $PSET_JOB
   std::string scheduled;  // the scheduler's job id, and Slurm's restart count: "1234.0"
+  JobId run;              // $PSET_JOB_ID; 0 if that is not set, and no run's if it is malformed
 
   [[nodiscard]] static JobClaim from_environment();
   [[nodiscard]] const std::string& name() const { return chosen.empty() ? scheduled : chosen; }
 };
+
+// As `pset init` prints it.
+[[nodiscard]] std::optional<JobId> parse_job_id(std::string_view text);
+// Sets $PSET_JOB_ID, for this process and its children. No other thread may be running.
+void claim_run(JobId run);
 
 // `job "1234.0"`, or `an unnamed job`.
 [[nodiscard]] std::string describe_job(std::string_view name);

@@ -9,6 +9,7 @@
 #include "base/own_folder.hpp"
 #include "base/stride.hpp"
 #include "cli/failure.hpp"
+#include "cli/words.hpp"
 #include "local/job_note.hpp"
 #include "storage/data_directory.hpp"
 #include "storage/stored_log.hpp"
@@ -178,7 +179,14 @@ Daemon find_job(const fs::path& dir, admin::GetStatus request) {
     throw Failure(PSET_NOT_YET, "the daemon in {} has no job yet; see pset init",
                   daemon.dir.string());
   }
+  require_run(daemon.dir, daemon.status.job, JobClaim::from_environment().run);
   return daemon;
+}
+
+void require_run(const fs::path& dir, JobId found, JobId meant) {
+  if (meant == JobId() || found == meant) return;
+  throw Failure(PSET_CONFLICT, "{} has job {}, and not job {}, which --id or PSET_JOB_ID names",
+                dir.string(), to_text(found), to_text(meant));
 }
 
 }  // namespace pset::cli

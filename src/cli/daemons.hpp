@@ -50,8 +50,10 @@ struct Daemon {
 // Of a local cluster, a daemon that answers, and if it can one that hears a quorum.
 [[nodiscard]] Result<Daemon> find_daemon(const std::filesystem::path& dir,
                                          admin::GetStatus request = {});
-// The same, but the command fails unless the daemon has a job.
+// The same, but the command fails unless the daemon has a job, and the one that it is meant for.
 [[nodiscard]] Daemon find_job(const std::filesystem::path& dir, admin::GetStatus request = {});
+// The command fails if it is meant for another run than the one in `dir`.
+void require_run(const std::filesystem::path& dir, JobId found, JobId meant);
 // Has a daemon commit the end, unless the job has one. A daemon answers within 2 s, and slow disks
 // may take longer, so it is asked again for `patience` while the outcome is unknown.
 Result<> submit_end(const std::filesystem::path& dir, const End& end, Duration patience,

@@ -18,7 +18,8 @@ std::optional<std::string> unfinished_join(const admin::Status& status) {
   lacking.for_each([&](NodeId node) {
     if (node.value >= status.roster.size()) joiners.set(node);
   });
-  const bool one_answers = status.answering + status.awaited.count() > status.roster_size;
+  const bool one_answers =
+      status.joining && status.answering + status.awaited.count() > status.roster_size;
   if (joiners.empty() && !(one_answers && !lacking.empty())) return std::nullopt;
   const std::string cause = "a join is under way, and needs a majority that counts the new node";
   const Bitmap others = lacking - joiners;

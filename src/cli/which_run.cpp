@@ -3,14 +3,12 @@
 #include <thread>
 
 #include "base/duration.hpp"
-#include "base/own_folder.hpp"
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
-#include "cli/history/remote_log.hpp"
 #include "cli/output.hpp"
 #include "cli/words.hpp"
 #include "local/end_note.hpp"
-#include "local/given_mark.hpp"
+#include "local/job_note.hpp"
 #include "storage/data_directory.hpp"
 #include "storage/stored_log.hpp"
 
@@ -31,19 +29,6 @@ std::optional<End> end_shown_in(const fs::path& dir) {
       log ? (*log)->find_end((*log)->state().commit).value_or(std::nullopt) : std::nullopt;
   if (!end && noted) end = End{*noted};
   return end;
-}
-
-// No run starts in a copy of a log, and a local cluster's start claims the directory at once.
-bool may_get_a_late_daemon(const fs::path& dir) {
-  return has_had_daemon(dir) && !id_of(dir.parent_path() / kClusterLockName);
-}
-
-// Null if they can't be called from here.
-std::unique_ptr<RemoteLog> call_hosts(const JobNote& note) try {
-  if (note.some_hosts.size() < 2 || !fs::exists(note.key_file)) return nullptr;
-  return std::make_unique<RemoteLog>(note, JobId(), note.some_hosts, Index());
-} catch (const Failure&) {
-  return nullptr;
 }
 
 }  // namespace
@@ -70,9 +55,7 @@ void await_run(const fs::path& dir, JobId run, Duration patience) {
     const JobId found = run_id_in(dir);
     // An empty daemon may yet join the run, but a local cluster that starts has a new one.
     if (found == run || (found == JobId() && daemon_directories(dir)[0] == dir)) return;
-    if (current_time() < until) continue;
-    throw Failure(PSET_CONFLICT, "{} has job {}, and not job {}", dir.string(), to_text(found),
-                  to_text(run));
+    if (current_time() >= until) require_run(dir, found, run);
   }
 }
 
@@ -81,50 +64,37 @@ void announce_wait_for_successor(const fs::path& dir, Duration patience) {
                        format_duration(patience)));
 }
 
-// The end is kept from the first look, since its daemon may leave no trace of it.
-std::optional<End> await_successor(const fs::path& dir, std::string_view command,
-                                   Duration patience) {
+Failure no_new_run(const fs::path& dir, JobId last) {
+  return {PSET_CONFLICT,
+          "no new run has come to {0}. Job {1} had ended there before this command began; if that "
+          "run is meant, use pset wait --id {1}, or set PSET_JOB_ID",
+          dir.string(), to_text(last)};
+}
+
+void await_successor(const fs::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
   const auto may_be_ours = [&] {
     return check_job(dir, claim, Intent::kTakePart) && check_owner(dir);
   };
-  if (patience == Duration::zero() || !may_be_ours()) return std::nullopt;
+  if (patience == Duration::zero() || !may_be_ours()) return;
   const Result<JobNote> first = read_job_note(dir);
-  std::optional<End> end = end_shown_in(dir);
-  if (!end) return std::nullopt;
   const JobId run = run_id_in(dir);
-  std::string_view doubt =
-      run_given(dir, command) == run ? "its status has been given already" : "";
-  const auto limit = [&] { return doubt.empty() ? std::min(patience, kHandoverTime) : patience; };
-  const auto hosts = first && may_get_a_late_daemon(dir) ? call_hosts(*first) : nullptr;
-  announce_wait_for_successor(dir, limit());
-  for (const Time start = current_time(); current_time() < start + limit();) {
-    if (hosts && doubt.empty()) {
-      std::ignore = hosts->watch(kQuickAnswer);
-      if (hosts->shows_a_run_after(run)) doubt = "its other hosts have a later run";
-    }
+  if (!end_shown_in(dir)) return;
+  announce_wait_for_successor(dir, patience);
+  for (const Time until = current_time() + patience; current_time() < until;) {
     std::this_thread::sleep_for(kPollInterval);
     const Result<JobNote> note = read_job_note(dir);
     const auto status = admin::call(dir, admin::GetStatus{}, kQuickAnswer);
     if (!may_be_ours() || (first && note && note->identity != first->identity) ||
-        (status && (!status->ended || status->job != run))) {
-      return std::nullopt;
+        (status && status->job != run)) {
+      return;
     }
   }
-  if (!doubt.empty()) {
-    throw Failure(PSET_CONFLICT,
-                  "no new run has come to {0}. Job {1} has ended there, and {2}; if that run is "
-                  "meant, use pset wait --id {1}",
-                  dir.string(), to_text(run), doubt);
-  }
-  // A daemon that has yet to answer may be a new one.
-  return has_daemon(dir) ? end_shown_in(dir) : end;
+  throw no_new_run(dir, run);
 }
 
-void note_status_given(const fs::path& dir, std::string_view command) {
-  if (!may_get_a_late_daemon(dir) || !end_shown_in(dir)) return;
-  if (const Result<Descriptor> folder = open_own_folder(dir))
-    std::ignore = replace_by_link(*folder, given_mark(command), to_text(run_id_in(dir)));
+bool is_part_of_a_rank() {
+  return std::getenv("PSET_SUPERVISED") != nullptr || std::getenv("PSET_WORLD_RANK") != nullptr;
 }
 
 }  // namespace pset::cli

@@ -4,10 +4,9 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
-#include <string_view>
 
-#include "directory/request.hpp"
+#include "base/ids.hpp"
+#include "cli/failure.hpp"
 
 namespace pset::cli {
 
@@ -20,15 +19,13 @@ namespace pset::cli {
 // For a command that was given the id. It fails if another run is still there after `patience`.
 void await_run(const std::filesystem::path& dir, JobId run, Duration patience);
 
-// For one that was not. If the directory's run has ended, a new daemon gets kHandoverTime to take
-// or mark the directory, and if none does, that end is returned. But once `command` has given that
-// end there, or other hosts show the next run, the daemon gets all of `patience`, and then the
-// command fails. Without patience, the caller means the run that is there.
-std::optional<End> await_successor(const std::filesystem::path& dir, std::string_view command,
-                                   Duration patience);
+// For one that was not. If the directory's run has ended, it fails unless a new daemon takes or
+// marks the directory within `patience`. Without patience, the caller means the run that is there.
+void await_successor(const std::filesystem::path& dir, Duration patience);
 void announce_wait_for_successor(const std::filesystem::path& dir, Duration patience);
+[[nodiscard]] Failure no_new_run(const std::filesystem::path& dir, JobId last);
 
-// Notes that `command` has given the status of the directory's run, if that has ended.
-void note_status_given(const std::filesystem::path& dir, std::string_view command);
+// Then the command is of the run that is there, and that run's final status waits for it.
+[[nodiscard]] bool is_part_of_a_rank();
 
 }  // namespace pset::cli

@@ -18,10 +18,11 @@ Answer ended(int32_t status, std::string message) {
 
 }  // namespace
 
-void Client::connected(TetherId tether, BootId boot) {
+void Client::connected(TetherId tether, BootId boot, JobId meant) {
   session_.stage = Stage::kGreeting;
   Hello hello{session_.job, session_.replica.index(), tether, session_.mark, boot};
   if (joining_.size() == 1) hello.rank = joining_.begin()->second->options.label.rank;
+  hello.meant = meant;
   outbox_.emplace_back(hello);
   for (const ProcessId process : member_ids_) outbox_.emplace_back(Claim{process});
 }

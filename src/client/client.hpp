@@ -21,7 +21,7 @@ class Client {
   explicit Client(uint64_t seed) : submissions_(seed) {}
 
   // ---- From the daemon ----
-  void connected(TetherId tether = {}, BootId boot = {});
+  void connected(TetherId tether = {}, BootId boot = {}, JobId meant = {});
   void disconnected(Time now, std::string reason);
   void receive(Time now, ToClient message);
   // The entry stream. Entries may be left out or repeated; all are ignored before the Welcome.

@@ -139,7 +139,7 @@ class DaemonLink {
   [[nodiscard]] bool is_in_transit() const;
   void follow_bells(Poller& poller);
   void leave_bells();
-  void take_noted_end(Time now, int32_t status);
+  void await_next_run(Time now, Poller& poller);
   void watch_for_second_job(Time now);
   void doubt_silent_daemon(Time now);
   void show_life(Time now);
@@ -172,7 +172,7 @@ class DaemonLink {
   Time beaten_;
   Time woke_at_;  // from the last suspension of this OS process
   Time connect_at_;
-  Time successor_due_ = kNever;  // see take_noted_end()
+  Time successor_due_ = kNever;  // see await_next_run()
   Time doubted_until_ = kNever;  // see watch_for_second_job()
   Time welcome_due_ = kNever;    // see doubt_silent_daemon()
   Duration connect_gap_{};

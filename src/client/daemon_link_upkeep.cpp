@@ -5,7 +5,6 @@
 #include "client/last_entries.hpp"
 #include "local/boot.hpp"
 #include "local/end_note.hpp"
-#include "local/given_mark.hpp"
 #include "local/unix_socket.hpp"
 
 namespace pset {
@@ -54,6 +53,8 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
 void DaemonLink::connect(Time now, Poller& poller) {
   // Once a process is in a job, the daemon itself tells whether it serves that one.
   const bool newcomer = job() == JobId();
+  if (newcomer && intent_ == Intent::kJoin && holds_another_runs_end(directory_, claim_.run))
+    return await_next_run(now, poller);
   const Result<> connected =
       (newcomer ? connect_to_job(directory_, kClientSocket, claim_, intent_)
                 : connect_at(directory_, kClientSocket))
@@ -63,7 +64,7 @@ void DaemonLink::connect(Time now, Poller& poller) {
   if (connected) return;
   disconnect(now, poller, connected.error());
   if (newcomer && !check_job(directory_, claim_, Intent::kLook)) return;
-  const std::optional<int32_t> status = read_end_note(directory_, job());
+  const std::optional<int32_t> status = read_end_note(directory_, newcomer ? claim_.run : job());
   if (!status) return;
   if (!newcomer) {
     // It has slept through a daemon's life, and so has missed at least the entry with the end.
@@ -75,19 +76,23 @@ void DaemonLink::connect(Time now, Poller& poller) {
   if (const Result<> ours = check_job(directory_, claim_, intent_); !ours) {
     return fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
   }
-  take_noted_end(now, *status);
+  client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", *status});
+  wakers_.nudge();
 }
 
-// A process that starts before its daemon finds the last run's note, and would exit with that run's
-// status. So it goes by the rule of cli/which_run.hpp.
-void DaemonLink::take_noted_end(Time now, int32_t status) {
-  if (intent_ == Intent::kJoin) {
-    if (now < successor_due_) return;
-    if (const auto run = run_given(directory_, "wait"); run && read_end_note(directory_, *run))
-      return fail_for_good({PSET_UNREACHABLE, "the last run is over, and no new daemon has come"});
+// A process that starts before its daemon finds the last run's end, and must not exit with that
+// run's status. One that was meant for that run must not wait for ever.
+void DaemonLink::await_next_run(Time now, Poller& poller) {
+  const Error over{PSET_UNREACHABLE,
+                   "the last run is over, and no new daemon has come; if that run is meant, set "
+                   "PSET_JOB_ID to its id"};
+  disconnect(now, poller, over);
+  if (!check_job(directory_, claim_, Intent::kLook)) return;
+  if (const Result<> ours = check_job(directory_, claim_, intent_); !ours) {
+    fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
+  } else if (now >= successor_due_) {
+    fail_for_good(over);
   }
-  client_.receive(now, Farewell{PSET_ENDED, "the job has already ended", status});
-  wakers_.nudge();
 }
 
 // The mailbox passes a little at each look, and a client that is behind makes no arrival and loses
@@ -151,7 +156,7 @@ void DaemonLink::greet(Time now, Poller& poller) {
   connect_gap_ = {};
   if (job() != JobId()) welcome_due_ = now + kHandoverTime;
   tether_.fasten(directory_);
-  client_.connected(tether_.id(), read_boot_id());
+  client_.connected(tether_.id(), read_boot_id(), claim_.run);
 }
 
 void DaemonLink::disconnect(Time now, Poller& poller, const Error& error) {

@@ -94,6 +94,7 @@ Answer uncollected(pset_status status, const Visit& visit) {
 std::string_view explain(Cause cause) {
   switch (cause) {
     case Cause::kCrashed:
+    case Cause::kMissing:
       return "its daemon lost sight of it";
     case Cause::kFrozen:
       return "its heartbeat stopped";

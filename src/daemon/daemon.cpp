@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "base/overloaded.hpp"
+#include "daemon/handover.hpp"
 #include "daemon/metrics.hpp"
 #include "daemon/status.hpp"
 #include "local/end_note.hpp"
@@ -23,6 +24,7 @@ constexpr Duration kEchoTime = 500ms;
 Daemon::Daemon(uv_loop_t* loop, std::shared_ptr<const DaemonOptions> options)
     : loop_(loop),
       options_(std::move(options)),
+      note_(encode(note_for(*options_, read_job_note(options_->dir)))),
       logger_(STDERR_FILENO),
       prepare_(make_handle(loop, this, uv_prepare_init)),
       poll_limit_(loop),
@@ -163,6 +165,7 @@ void Daemon::wake_by(Time deadline) {
 // ---- Operators ----
 
 void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
+  if (bytes == kNoteBanner) return admin_.reply(id, std::string(kNoteBanner) + note_);
   if (!bytes.starts_with(admin::kBanner)) {
     const admin::Failure refusal{
         PSET_CONFLICT,
@@ -171,6 +174,10 @@ void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
   }
   const Result<admin::Request> request =
       decode<admin::Request>(bytes.substr(admin::kBanner.size()));
+  if (const auto* read = request ? std::get_if<admin::ReadLog>(&*request) : nullptr) {
+    return admin_.reply(
+        id, admin::with_banner(admin::Reply(entries_after(runner_->node(), read->after))));
+  }
   const auto* get = request ? std::get_if<admin::GetStatus>(&*request) : nullptr;
   const auto answer = [this, id,
                        asked = get != nullptr ? *get : admin::GetStatus()](const Result<>& fate) {
@@ -192,7 +199,7 @@ void Daemon::dispatch(const admin::Request& request, const Operations::Answer& a
     if (exit_by_ != kNever) answer(fail(PSET_UNREACHABLE, "the daemon is stopping"));
     return exit_by_ == kNever;
   };
-  std::visit(Overloaded{[&](const admin::GetStatus&) { answer({}); },
+  std::visit(Overloaded{[&](const admin::GetStatus&) { answer({}); }, [](const admin::ReadLog&) {},
                         [&](const admin::Shutdown&) {
                           ask_to_stop("an operator asked");
                           answer({});

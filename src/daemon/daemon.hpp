@@ -45,6 +45,7 @@ class Daemon {
   uv_loop_t* loop_;
   WorkingSet working_set_{loop_};
   std::shared_ptr<const DaemonOptions> options_;  // the disk's thread may outlive the daemon
+  std::string note_;                              // the encoded JobNote
   Logger logger_;
   admin::Counters counters_;
   Handle prepare_;

@@ -135,17 +135,22 @@ std::vector<Address> some_of(const std::vector<Host>& hosts) {
 
 }  // namespace
 
-// A restart writes nothing, so it needs no room on the disk.
-Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
+JobNote note_for(const DaemonOptions& options, const Result<JobNote>& old) {
   JobNote note{options.job, options.claim.scheduled, options.self.address, options.key_file};
-  const Result<JobNote> old = read_job_note(options.dir);
   if (old && old->identity == note.identity && note.scheduled.empty()) {
     note.scheduled = old->scheduled;
   }
   note.some_hosts =
       old && old->identity == note.identity ? old->some_hosts : some_of(options.hosts);
   note.wants_name = !options.job.name.empty() && note.scheduled.empty() && !options.allow_unnamed;
-  if (old && old->fields() == std::as_const(note).fields()) return {};
+  return note;
+}
+
+// A restart writes nothing, so it needs no room on the disk.
+Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
+  const Result<JobNote> old = read_job_note(options.dir);
+  const JobNote note = note_for(options, old);
+  if (old && old->fields() == note.fields()) return {};
   return leave_job_note(lock.directory(), note);
 }
 

@@ -3,6 +3,7 @@
 
 #include "daemon/logger.hpp"
 #include "daemon/options.hpp"
+#include "local/job_note.hpp"
 #include "storage/data_directory.hpp"
 
 namespace pset {
@@ -12,6 +13,8 @@ namespace pset {
 // from there. A job without a name is refused, unless its log is here or the options allow it.
 [[nodiscard]] Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger);
 
+// It keeps what an earlier daemon's note has said of the same job.
+[[nodiscard]] JobNote note_for(const DaemonOptions& options, const Result<JobNote>& old);
 // Writes the job's note, unless it is there and right. take_over() does this too.
 [[nodiscard]] Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock);
 

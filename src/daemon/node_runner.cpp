@@ -23,7 +23,8 @@ NodeConfig make_config(const DaemonOptions& options) {
       .wall_offset = std::chrono::duration_cast<Duration>(wall) - current_time().time_since_epoch(),
       .contacts = options.contacts,
       .reinstate = options.reinstate,
-      .processor_time = [] { return processor_time(CLOCK_PROCESS_CPUTIME_ID); }};
+      .processor_time = [] { return processor_time(CLOCK_PROCESS_CPUTIME_ID); },
+      .diskless = is_in_memory(options.dir)};
 }
 
 }  // namespace

@@ -75,7 +75,8 @@ Result<> check_retirement(const Node& node, Time now, const admin::Retire& retir
   }
   if (retire.forced) return {};
   const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
-  return check_drain(leaving, node.directory(), std::chrono::floor<Duration>(wall_time), late);
+  return check_dispensable(leaving, node.directory(), std::chrono::floor<Duration>(wall_time),
+                           late);
 }
 
 }  // namespace

@@ -27,6 +27,8 @@ void add_agreement(admin::Status& status, NodeStatus node) {
   status.awaited = std::move(node.awaited);
   status.voteless = std::move(node.voteless);
   status.elections_won = node.elections_won;
+  status.joining = node.joining;
+  status.diskless = node.diskless;
 }
 
 std::optional<Address> keeper_on(NodeId node, const Directory& directory) {
@@ -107,6 +109,19 @@ void add_node_status(admin::Status& status, const Node& node, Time now, bool wit
   const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
   status.reserves = survey_reserves(node.directory(), std::chrono::floor<Duration>(wall_time),
                                     status.held ? status.late : Bitmap());
+}
+
+admin::Entries entries_after(Node& node, Index after) {
+  constexpr size_t kMostBytes = 256 << 10;
+  admin::Entries found{node.job()};
+  for (size_t bytes = 0; bytes < kMostBytes && after < node.applied();) {
+    Result<IndexedEntry> next = node.entry_after(after);
+    if (!next) break;
+    after = next->index;
+    bytes += weight_of(*next->entry);
+    found.entries.push_back(*std::move(next));
+  }
+  return found;
 }
 
 }  // namespace pset

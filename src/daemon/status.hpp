@@ -8,4 +8,7 @@ namespace pset {
 
 void add_node_status(admin::Status& status, const Node& node, Time now, bool with_roster);
 
+// As many as make a short turn of the loop.
+[[nodiscard]] admin::Entries entries_after(Node& node, Index after);
+
 }  // namespace pset

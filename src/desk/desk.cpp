@@ -164,6 +164,12 @@ void Desk::attend(ConnectionId id, Connection& connection) {
   if (!newcomer && connection.hello.job != job) {
     return dismiss(id, {PSET_UNREACHABLE, "this node's daemon serves another job"});
   }
+  if (const JobId meant = connection.hello.meant; newcomer && meant != JobId() && meant != job) {
+    return dismiss(
+        id, {PSET_BAD_ARGUMENT,
+             fmt::format("this node's daemon serves job {:016x}, and PSET_JOB_ID names another",
+                         job.value)});
+  }
   const std::optional<bool> lost = has_lost_commits(connection);
   if (lost == true) return dismiss(id, {PSET_SYSTEM_ERROR, std::string(kLostCommits)});
   // Its first view would not show the end, as the entry does to those who follow the log.

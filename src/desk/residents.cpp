@@ -38,12 +38,12 @@ void Residents::release(ConnectionId from, ProcessId process) {
 // on through a hold, and through a time without a majority.
 void Residents::hung(Time now, ConnectionId from, ProcessId process) {
   if (!owns(from, process) || watch_ - excused_at_ < node_.settings().process_timeout) return;
-  report_hang(now, process);
+  report_hang(now, process, Cause::kFrozen);
 }
 
-void Residents::report_hang(Time now, ProcessId process) {
+void Residents::report_hang(Time now, ProcessId process, Cause cause) {
   if (std::exchange(residents_.at(process).hung_in, node_.spell()) == node_.spell()) return;
-  node_.report(now, {process, Cause::kFrozen});
+  node_.report(now, {process, cause});
 }
 
 void Residents::pulse(ConnectionId from) {
@@ -108,13 +108,13 @@ void Residents::confirm(Ticket ticket) {
 }
 
 // A daemon that never catches up gets no such answer, and would keep its dead for good. So after a
-// second timeout it calls them frozen, which the coordinator ignores during a hold.
+// second timeout it calls them missing, which the coordinator ignores during a hold.
 void Residents::report_missing(Time now) {
   if (!awaits_answer_) return;
   for (const auto& [process, resident] : residents_) {
     const bool missing = resident.overdue != Ticket() && !reports_.contains(process);
     if (missing && watch_ - resident.heard >= 2 * node_.settings().process_timeout)
-      report_hang(now, process);
+      report_hang(now, process, Cause::kMissing);
   }
 }
 

@@ -98,7 +98,7 @@ class Residents {
   [[nodiscard]] bool is_deserted(Time now) const;
   void judge_silence(Time now);
   void report(ProcessId process, Cause cause);
-  void report_hang(Time now, ProcessId process);
+  void report_hang(Time now, ProcessId process, Cause cause);
   void see_die(ProcessId process, ConnectionId connection);
   [[nodiscard]] bool owns(ConnectionId connection, ProcessId process) const;
 

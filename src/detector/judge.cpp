@@ -27,7 +27,8 @@ Judge::Judge(const Membership& membership, const Directory& directory, Patience&
              [&directory](ProcessId process) { return sets_with(directory.view(), process); }) {}
 
 bool Judge::is_spared(Cause cause) const {
-  const bool for_silence = cause == Cause::kFrozen || cause == Cause::kNodeSilent;
+  const bool for_silence =
+      cause == Cause::kFrozen || cause == Cause::kMissing || cause == Cause::kNodeSilent;
   return directory_.ended() || (directory_.held() && for_silence);
 }
 

@@ -132,6 +132,9 @@ struct Ousted {
   PSET_FIELDS(nodes, lease_left)
 };
 
+// The waits of all earlier Ousted have ended, which may be sooner than they said. For readers.
+struct LeasesOver {};
+
 // See DeclareSlots.
 struct NodeSlots {
   NodeId node;
@@ -176,12 +179,13 @@ struct Change {
   std::optional<MemoryCheckpoint> in_memory;
   std::optional<WorldNote> note;
   std::vector<DeclareKeeper> keepers;
-  Runs latecomers;  // spares that have attached as ranks which had been given up on
+  Runs latecomers;                  // spares that have attached as ranks which had been given up on
   std::optional<VersionSkip> skip;  // alone in a term's first entry
+  std::optional<LeasesOver> leases_over;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
               released, ousted, surrendered, status, slots, in_memory, note, keepers, latecomers,
-              skip)
+              skip, leases_over)
 };
 
 // The job's final status, if this change gives it.

@@ -24,7 +24,7 @@ void FaultMemory::departed(ProcessId process, const ProcessRecord& record, Cause
     nodes_[record.node].lost = time;
   }
   const bool crash = cause == Cause::kCrashed || cause == Cause::kMissedMeeting;
-  if (record.spare || !(crash || cause == Cause::kFrozen)) return;
+  if (record.spare || !(crash || cause == Cause::kFrozen || cause == Cause::kMissing)) return;
   if (crash && may_bar) crashed(process, record.node, time);
   const auto past = nodes_.find(record.node);
   if (past != nodes_.end() && time < past->second.enlisted + kFlapWindow) {

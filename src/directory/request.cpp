@@ -86,6 +86,8 @@ std::string_view to_string(Cause cause) {
       return "crashed";
     case Cause::kFrozen:
       return "frozen";
+    case Cause::kMissing:
+      return "missing";
     case Cause::kNodeSilent:
       return "node silent";
     case Cause::kNodeRetired:

@@ -363,9 +363,10 @@ enum class Cause : uint8_t {
   kNodeDead,       // see DeclareDead
   kNodeRebooted,   // its daemon runs under another boot id
   kMissedMeeting,  // see Layout::meeting_limit
-  kNeighbour       // another rank of its block failed: see blocks.hpp
+  kNeighbour,      // another rank of its block failed: see blocks.hpp
+  kMissing         // it has not come back to a restarted daemon, which can't tell if it lives
 };
-constexpr Cause kLastCause = Cause::kNeighbour;
+constexpr Cause kLastCause = Cause::kMissing;
 
 // A few words for a log, such as "node silent".
 [[nodiscard]] std::string_view to_string(Cause cause);

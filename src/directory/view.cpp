@@ -52,7 +52,8 @@ const Lineage& View::lineage() const {
 Result<> View::check_unions() const {
   for (const auto& [parent, followers] : lineage().followers) {
     if (find(parent)) continue;
-    return fail(PSET_BAD_ARGUMENT, "the union {:?} lacks its parent {:?}", followers.front(), parent);
+    return fail(PSET_BAD_ARGUMENT, "the union {:?} lacks its parent {:?}", followers.front(),
+                parent);
   }
   return {};
 }
@@ -166,7 +167,8 @@ Result<> View::apply(Index index, const Change& change) {
   for (Name& name : names) store(std::move(name));
   if (!names.empty()) epoch_ = epoch_.next();
   if (change.skip)
-    floor_ = change.skip->beyond > floor_ ? change.skip->beyond : Version(floor_.value + kLeastSkip);
+    floor_ =
+        change.skip->beyond > floor_ ? change.skip->beyond : Version(floor_.value + kLeastSkip);
 
   for (const Met& met : change.met) {
     const Name* name = look_up(met.set.name);

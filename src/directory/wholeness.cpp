@@ -107,6 +107,19 @@ bool is_damaged(const Set& set, const Directory& directory) {
   return damaged;
 }
 
+std::set<std::string> sets_within(const std::string& name, const View& view) {
+  std::set<std::string> within{name};
+  for (std::vector unread{name}; !unread.empty();) {
+    const SetPointer set = view.find(unread.back());
+    unread.pop_back();
+    if (!set) continue;
+    for (const std::string& parent : set->parents) {
+      if (within.insert(parent).second) unread.push_back(parent);
+    }
+  }
+  return within;
+}
+
 std::vector<std::string> unformed_sets(const Directory& directory) {
   std::vector<std::string> names;
   for (const LayoutSet& set : directory.layout().sets) {
@@ -127,6 +140,15 @@ bool may_hold_results(const Directory& directory, NodeId node) {
 
 End loss_of_supervisor() {
   return {kResultsLost, "results may be lost: nothing has reported how the processes exited"};
+}
+
+std::optional<End> loss_of_a_program(const Directory& directory) {
+  if (directory.world().in_place) return std::nullopt;
+  for (const std::string& name : sets_within(directory.world().set.name, directory.view())) {
+    if (const Emptied* emptied = directory.emptied(name); emptied != nullptr && emptied->lost)
+      return End{kResultsLost, fmt::format("results are lost: faults took all ranks of {}", name)};
+  }
+  return std::nullopt;
 }
 
 Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeeting>& stuck) {

@@ -39,4 +39,10 @@ enum class Hindrance : uint8_t {
 [[nodiscard]] Hindrance hindrance_of(const Directory& directory,
                                      const std::vector<StuckMeeting>& stuck);
 
+// The sets all of whose members were at a meeting on `name`: itself, and those that it follows.
+[[nodiscard]] std::set<std::string> sets_within(const std::string& name, const View& view);
+
+// If launchers have gone on without one of their world's sets, which faults shrank to nothing.
+[[nodiscard]] std::optional<End> loss_of_a_program(const Directory& directory);
+
 }  // namespace pset

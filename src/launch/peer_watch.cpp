@@ -69,7 +69,7 @@ bool PeerWatch::is_alone() {
   if (is_news()) {
     sizes_ = {status->roster_size, status->seats};
     survey_.emplace(status->host.address, voters_in(*status));
-    if (const auto identity = read_job_note(plan_.dir).and_then(identity_in))
+    if (const auto identity = find_job_note(plan_.dir).and_then(identity_in))
       survey_->greet_as(*identity);
   }
   return status && !status->in_touch && !status->ended && survey_ && survey_->finds_no_majority();

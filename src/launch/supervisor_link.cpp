@@ -60,8 +60,10 @@ void SupervisorLink::send() {
 }
 
 void SupervisorLink::connect() {
-  Result<Descriptor> socket =
-      connect_to_job(dir_, supervision::kSocketName, JobClaim::from_environment(), Intent::kLook);
+  const JobClaim claim = JobClaim::from_environment();
+  if (report_.job == JobId()) report_.job = claim.run;
+  if (report_.job == JobId() && holds_another_runs_end(dir_, {})) return;
+  Result<Descriptor> socket = connect_to_job(dir_, supervision::kSocketName, claim, Intent::kLook);
   if (socket) {
     channel_.emplace(*std::move(socket));
     return ask();

@@ -1,81 +1,25 @@
 #include "local/admin.hpp"
 
-#include <poll.h>
-#include <sys/socket.h>
-
-#include <array>
-
-#include "base/duration.hpp"
 #include "local/job_note.hpp"
 
 namespace pset::admin {
 namespace {
 
-class Call {
- public:
-  Call(Descriptor socket, const std::filesystem::path& dir, Duration timeout)
-      : socket_(std::move(socket)), daemon_("the daemon on " + dir.string()), timeout_(timeout) {}
-
-  Result<> send(std::string_view bytes) {
-    while (!bytes.empty()) {
-      if (Result<> ready = wait_for(POLLOUT); !ready) return ready;
-      const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-      if (count < 0 && errno != EAGAIN) return hung_up();
-      if (count > 0) bytes.remove_prefix(count);
-    }
-    ::shutdown(socket_.get(), SHUT_WR);
-    return {};
-  }
-
-  Result<Reply> receive() {
-    std::string bytes;
-    std::array<char, 16 << 10> block;
-    while (bytes.size() <= kMaxMessageBytes) {
-      if (const Result<> ready = wait_for(POLLIN); !ready) return tl::unexpected(ready.error());
-      const ssize_t count = ::recv(socket_.get(), block.data(), block.size(), 0);
-      if (count == 0 || (count < 0 && errno != EAGAIN)) break;
-      if (count > 0) bytes.append(block.data(), count);
-    }
-    if (bytes.size() < kBanner.size()) return hung_up();
-    if (!bytes.starts_with(kBanner)) {
-      return fail(PSET_CONFLICT, "{} is of another release; use that release's pset", daemon_);
-    }
-    Result<Reply> reply = decode<Reply>(std::string_view(bytes).substr(kBanner.size()));
-    if (!reply) return hung_up();
-    return reply;
-  }
-
- private:
-  Result<> wait_for(short events) const {
-    pollfd watched{.fd = socket_.get(), .events = events};
-    while (true) {
-      const auto spent =
-          std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_);
-      if (spent >= timeout_) {
-        return fail(PSET_TIMED_OUT, "{} did not answer within {}", daemon_,
-                    format_duration(timeout_));
-      }
-      const Duration wait = std::min<Duration>(timeout_ - spent, std::chrono::hours(1));
-      if (::poll(&watched, 1, std::chrono::ceil<std::chrono::milliseconds>(wait).count()) > 0)
-        return {};
-    }
-  }
-
-  [[nodiscard]] tl::unexpected<Error> hung_up() const {
-    return fail(PSET_UNREACHABLE, "{} hung up without an answer", daemon_);
-  }
-
-  Descriptor socket_;
-  std::string daemon_;
-  Duration timeout_;
-  std::chrono::steady_clock::time_point start_ = std::chrono::steady_clock::now();
-};
-
-Result<Status> unwrap(const Reply& reply) {
-  if (const auto* failure = std::get_if<Failure>(&reply)) {
-    return tl::unexpected(Error{failure->status, failure->message});
-  }
-  return std::get<Status>(reply);
+template <class Answer>
+Result<Answer> ask(const std::filesystem::path& dir, const Request& request, Intent intent,
+                   Duration timeout) {
+  return connect_to_job(dir, kSocketName, JobClaim::from_environment(), intent)
+      .and_then([&](Descriptor socket) {
+        return exchange(std::move(socket), dir, kBanner, encode(request), timeout);
+      })
+      .and_then([&](const std::string& bytes) -> Result<Answer> {
+        Result<Reply> reply = decode<Reply>(bytes);
+        if (auto* answer = reply ? std::get_if<Answer>(&*reply) : nullptr)
+          return std::move(*answer);
+        if (const auto* failure = reply ? std::get_if<Failure>(&*reply) : nullptr)
+          return tl::unexpected(Error{failure->status, failure->message});
+        return fail(PSET_UNREACHABLE, "the daemon on {} hung up without an answer", dir.string());
+      });
 }
 
 }  // namespace
@@ -83,14 +27,12 @@ Result<Status> unwrap(const Reply& reply) {
 Result<Status> call(const std::filesystem::path& dir, const Request& request, Duration timeout) {
   const bool looks =
       std::holds_alternative<GetStatus>(request) || std::holds_alternative<CheckHistory>(request);
-  const Intent intent = looks ? Intent::kLook : Intent::kTakePart;
-  return connect_to_job(dir, kSocketName, JobClaim::from_environment(), intent)
-      .and_then([&](Descriptor socket) {
-        Call exchange(std::move(socket), dir, timeout);
-        return exchange.send(with_banner(request))
-            .and_then([&] { return exchange.receive(); })
-            .and_then(unwrap);
-      });
+  return ask<Status>(dir, request, looks ? Intent::kLook : Intent::kTakePart, timeout);
+}
+
+Result<Entries> read_log(const std::filesystem::path& dir, const ReadLog& request,
+                         Duration timeout) {
+  return ask<Entries>(dir, request, Intent::kLook, timeout);
 }
 
 }  // namespace pset::admin

@@ -1,5 +1,4 @@
-// What operators ask of a daemon on DIR/admin.sock. A connection carries one encoded request, ended
-// by closing that direction, and then one encoded reply.
+// What operators ask of a daemon on DIR/admin.sock.
 #pragma once
 
 #include <filesystem>
@@ -8,19 +7,17 @@
 #include <variant>
 #include <vector>
 
-#include "agreement/entry.hpp"
+#include "agreement/snapshot.hpp"
 #include "base/bitmap.hpp"
 #include "directory/layout.hpp"
 #include "directory/request.hpp"
 #include "directory/reserves.hpp"
 #include "directory/wholeness.hpp"
 #include "directory/world_state.hpp"
+#include "local/admin_socket.hpp"
 #include "wire/counters.hpp"
 
 namespace pset::admin {
-
-constexpr const char* kSocketName = "admin.sock";
-constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 
 // Answered at once, from what this daemon knows.
 struct GetStatus {
@@ -67,8 +64,21 @@ struct CheckHistory {
   PSET_FIELDS(after)
 };
 
+// Answered at once with Entries, whatever the node's disk has.
+struct ReadLog {
+  Index after;
+  PSET_FIELDS(after)
+};
+
+// The next applied ones that are kept. None while the daemon fetches them.
+struct Entries {
+  JobId job;
+  std::vector<IndexedEntry> entries;
+  PSET_FIELDS(job, entries)
+};
+
 using Request =
-    std::variant<GetStatus, Init, Retire, ForceRecovery, Submit, Shutdown, CheckHistory>;
+    std::variant<GetStatus, Init, Retire, ForceRecovery, Submit, Shutdown, CheckHistory, ReadLog>;
 
 struct Seat {
   Host host;
@@ -137,6 +147,8 @@ struct Status {
   Bitmap awaited;
   Bitmap voteless;
   uint64_t elections_won = 0;
+  bool joining = false;
+  uint32_t diskless = 0;
 
   // ---- As committed ----
   Settings settings;
@@ -170,8 +182,8 @@ struct Status {
 
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
-              elections_won, settings, roster_size, roster, epoch, live, spares, held, drained,
-              ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
+              elections_won, joining, diskless, settings, roster_size, roster, epoch, live, spares,
+              held, drained, ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
               since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
               input, stays_for_ranks, ending, supervised, slots_before, in_memory, world,
               checkpoint, on_disk, keeper)
@@ -183,7 +195,7 @@ struct Failure {
   PSET_FIELDS(status, message)
 };
 
-using Reply = std::variant<Failure, Status>;
+using Reply = std::variant<Failure, Status, Entries>;
 
 // Each message begins with this. A daemon skips fields that it does not know, so one of another
 // release would do half of what it is asked. No older release can decode its first byte.
@@ -199,5 +211,7 @@ template <class Message>
 // PSET_TIMED_OUT. A daemon of another job or release gives PSET_CONFLICT.
 [[nodiscard]] Result<Status> call(const std::filesystem::path& dir, const Request& request,
                                   Duration timeout = std::chrono::seconds(5));
+[[nodiscard]] Result<Entries> read_log(const std::filesystem::path& dir, const ReadLog& request,
+                                       Duration timeout);
 
 }  // namespace pset::admin

@@ -64,4 +64,8 @@ std::optional<int32_t> read_end_note(const std::filesystem::path& dir, JobId job
   return status;
 }
 
+bool holds_another_runs_end(const std::filesystem::path& dir, JobId meant) {
+  return read_end_note(dir) && (meant == JobId() || !read_end_note(dir, meant));
+}
+
 }  // namespace pset

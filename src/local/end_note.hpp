@@ -29,5 +29,8 @@ void adopt_end_note(const std::filesystem::path& dir);
 // So is one in another user's directory, and if `job` is given, one that does not name that job.
 [[nodiscard]] std::optional<int32_t> read_end_note(const std::filesystem::path& dir,
                                                    JobId job = {});
+// Whether the directory has the end of another run than `meant`. For a newcomer that names no run,
+// every end is: it may be meant for the next run there.
+[[nodiscard]] bool holds_another_runs_end(const std::filesystem::path& dir, JobId meant);
 
 }  // namespace pset

@@ -9,6 +9,7 @@
 #include "base/hash.hpp"
 #include "base/own_folder.hpp"
 #include "base/text.hpp"
+#include "local/admin_socket.hpp"
 #include "local/end_note.hpp"
 #include "local/unix_socket.hpp"
 
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kForAnEnd = "\tended";  // after a name in kContestedName
 constexpr std::string_view kReleasedName = "job";  // of the note, up to release 0.4.0
+constexpr Duration kTimeToAnswer = std::chrono::milliseconds(250);
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
 // All that tells a caller whether it belongs, as digests.
@@ -57,7 +59,7 @@ Result<bool> check_name(const fs::path& dir, const JobClaim& caller, Intent inte
   if (caller.name().empty() && intent != Intent::kJoin) return true;
   Result<JobNote> note = read_job_note(dir);
   std::optional<Names> names = note ? std::nullopt : read_brief_note(dir);
-  if (!note && !names) note = read_job_note(dir);  // it may just have replaced the brief one
+  if (!note && !names) note = find_job_note(dir);
   if (note) names = names_in(*note);
   if (!names) return false;
 
@@ -76,7 +78,8 @@ Result<bool> check_name(const fs::path& dir, const JobClaim& caller, Intent inte
 Result<> check_intent(const fs::path& dir, const JobClaim& caller, Intent intent) {
   if (intent == Intent::kLook) return {};
   const Result<Descriptor> folder = open_own_folder(dir);
-  if (!folder && folder.error().status != PSET_NOT_FOUND) return tl::unexpected(folder.error());
+  // A failed disk shows no owner, and has no note to trust. Sockets have a check of their own.
+  if (!folder && folder.error().status == PSET_BAD_ARGUMENT) return tl::unexpected(folder.error());
   return check_uncontested(dir, caller);
 }
 
@@ -146,6 +149,18 @@ Result<JobNote> read_job_note(const fs::path& dir) {
   if (note || note.error().status != PSET_NOT_FOUND) return note;
   Result<JobNote> released = read_note_at(dir / kReleasedName);
   return released ? released : note;
+}
+
+Result<JobNote> find_job_note(const fs::path& dir) {
+  Result<JobNote> note = read_job_note(dir);
+  if (note) return note;
+  Result<JobNote> told =
+      connect_at(dir, admin::kSocketName)
+          .and_then([&](Descriptor socket) {
+            return admin::exchange(std::move(socket), dir, kNoteBanner, "", kTimeToAnswer);
+          })
+          .and_then([](const std::string& bytes) { return decode<JobNote>(bytes); });
+  return told ? told : note;
 }
 
 void adopt_job_note(const fs::path& dir) {

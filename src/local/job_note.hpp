@@ -19,6 +19,8 @@ constexpr std::string_view kBriefNoteName = "_pset.job.brief";
 // A line for each job whose daemon was refused the directory, with the name that it gave. On a
 // full disk the lines are a link's text, and new ones have the name's digest.
 constexpr std::string_view kContestedName = "_pset.contested";
+// On admin.sock this asks for the note, and begins the answer.
+constexpr std::string_view kNoteBanner{"\0pset note\n", 11};
 // Has a folder for the log of each job that has been set aside.
 constexpr std::string_view kEarlierName = "earlier";
 
@@ -41,6 +43,8 @@ struct JobNote {
 [[nodiscard]] Result<> leave_job_note(const Descriptor& folder, const JobNote& note);
 // Fails with PSET_NOT_FOUND if there is none or it is damaged, and otherwise if it can't be read.
 [[nodiscard]] Result<JobNote> read_job_note(const std::filesystem::path& dir);
+// The same, but where the disk can't give it, the daemon is asked.
+[[nodiscard]] Result<JobNote> find_job_note(const std::filesystem::path& dir);
 
 // Gives the note of a release up to 0.4.0 its present name, if its checksum shows that it is one.
 void adopt_job_note(const std::filesystem::path& dir);
@@ -67,8 +71,8 @@ void contest(const std::filesystem::path& dir, const JobClaim& caller, Obstacle 
 // Takes away the marks for an end, since the job goes on after all.
 void withdraw_contest(const std::filesystem::path& dir);
 
-// connect_at(), and then check_job(). A daemon has left a note before it listens, and makes it anew
-// if it is lost. Until then a caller with a name gets PSET_UNREACHABLE.
+// connect_at(), and then check_job(). A caller with a name gets PSET_UNREACHABLE if it finds no
+// note.
 [[nodiscard]] Result<Descriptor> connect_to_job(const std::filesystem::path& dir,
                                                 std::string_view socket, const JobClaim& caller,
                                                 Intent intent);

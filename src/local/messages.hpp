@@ -40,7 +40,8 @@ struct Hello {
   EntryMark mark;                // of the entry at `index`
   BootId boot;                   // as the process sees it
   std::optional<uint32_t> rank;  // of its one attach that waits, for Welcome::attach
-  PSET_FIELDS(job, index, tether, mark, boot, rank)
+  JobId meant;                   // as in JobClaim::run
+  PSET_FIELDS(job, index, tether, mark, boot, rank, meant)
 };
 
 // The process lives and dies with this connection.

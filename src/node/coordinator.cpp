@@ -30,6 +30,11 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, L
       expiry_(patience.settings(), now),
       scheduler_(patience.settings()) {}
 
+void Coordinator::shorten(OustedLeases& waits) {
+  grantor_.shorten(waits, applier_.index(), log_.membership().latest().seats());
+  if (waits.clear_at() == Time()) leases_over_at_ = applier_.index();
+}
+
 void Coordinator::inherit(const Bulletin& last, Duration age) {
   judge_.inherit(last, age);
   expiry_.inherit(last.silences);
@@ -189,6 +194,11 @@ void Coordinator::propose(Time now, Duration wall_time) {
   Batch batch =
       planner_->plan({index, now, time, silence.late(), turn ? scheduler_.epochs() : 0, unready()});
   repair_timer_.note(now, batch);
+  if (ousted_at_ != Index() && ousted_at_ <= leases_over_at_ && next_entry_.empty() &&
+      batch.changes.empty() && !applier_.directory().ended()) {
+    ousted_at_ = {};
+    batch.changes.push_back({.leases_over = LeasesOver()});
+  }
   if (next_entry_.empty() && !batch.changes.empty()) bulk_from_ = kNever;
   std::optional<Alarm> alarm =
       next_entry_.add(now + longest_wait_for_arrivals(), index, wall_time, std::move(batch));
@@ -212,8 +222,10 @@ void Coordinator::propose(Time now, Duration wall_time) {
 
 Batch Coordinator::take_entry(Index index) {
   Batch batch = next_entry_.take();
-  if (auto ousted = grantor_.oust(index, batch, applier_.directory(), planner_->view()))
+  if (auto ousted = grantor_.oust(index, batch, applier_.directory(), planner_->view())) {
+    if (ousted->lease_left > Duration()) ousted_at_ = index;
     batch.changes.front().ousted = std::move(ousted);
+  }
   return batch;
 }
 

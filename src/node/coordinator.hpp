@@ -24,9 +24,7 @@ class Coordinator {
               Duration wall_time, bool may_lack_commits);
   [[nodiscard]] Term term() const { return replicator_.term(); }
   [[nodiscard]] Judge& judge() { return judge_; }
-  void shorten(OustedLeases& waits) {
-    grantor_.shorten(waits, applier_.index(), log_.membership().latest().seats());
-  }
+  void shorten(OustedLeases& waits);
 
   // Goes on from the last coordinator's beat, which is `age` old.
   void inherit(const Bulletin& last, Duration age);
@@ -93,6 +91,8 @@ class Coordinator {
   Scheduler scheduler_;
   Duration startup_spent_{};  // under earlier coordinators
   Index retired_seen_at_;
+  Index ousted_at_;  // the last entry that waits for leases, until their end is logged; otherwise 0
+  Index leases_over_at_;       // no entry up to this one waits any more
   Bitmap may_stop_;            // for the next routine beat
   Index ended_by_;             // an applied entry, from the job's end on; 0 before that
   Bitmap untold_;              // seats that have yet to say that they have it

@@ -45,7 +45,9 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
                   std::ranges::count(config.hosts, self_.address, &Host::address) != 0}),
       lookout_(log_.membership(), patience_, applier_.directory(), tree_),
       keepalive_(log_.membership(), patience_),
-      checkup_(log_, patience_, election_, outbox_, std::move(config.processor_time)) {}
+      checkup_(log_, patience_, election_, outbox_, std::move(config.processor_time)) {
+  if (config.diskless) voter_.note_diskless();
+}
 
 Time Node::Machine::enter(Time real) {
   const Duration stall = clock_.advance(real, patience_.settings().beat_interval());
@@ -410,8 +412,8 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
 
 void Node::Machine::take_office(Time now) {
   coordinator_.emplace(log_, applier_, patience_,
-                       LeaseGrantor(patience_.settings(), clock_, leased_family_), now,
-                       wall_time(), election_.may_lack_commits());
+                       LeaseGrantor(patience_.settings(), clock_, leased_family_), now, wall_time(),
+                       election_.may_lack_commits());
   drop_lapse(self_.address);
   // Counts from before a longer gap may be of another silence.
   if (in_touch()) coordinator_->inherit(bulletin_, now - bulletin_at_);

@@ -36,7 +36,9 @@ NodeStatus Node::Machine::status(Time real) const {
           .awaited = last_count_.awaited,
           .voteless = last_count_.voteless,
           .elections_won = elections_won_,
-          .init = founding_ ? founding_->fate() : std::nullopt};
+          .init = founding_ ? founding_->fate() : std::nullopt,
+          .diskless = founding_ ? founding_->diskless() : 0,
+          .joining = log_.membership().latest().seats() > log_.membership().committed().seats()};
 }
 
 }  // namespace pset

@@ -47,6 +47,7 @@ struct NodeConfig {
   Family leased_family = family_named(kLaunchersFamily);
   // That the daemon has used since its start. It tells a busy coordinator from a starved one.
   std::function<Duration()> processor_time = [] { return Duration(); };
+  bool diskless = false;  // its log is in memory
 };
 
 struct Applied {
@@ -120,6 +121,8 @@ struct NodeStatus {
   uint64_t elections_won = 0;  // by this incarnation
   // The fate of this daemon's init(): nothing while it is under way.
   std::optional<Result<>> init;
+  uint32_t diskless = 0;  // of those that answered it
+  bool joining = false;   // its log adds a seat, and that is not committed yet
 };
 
 class Node {

@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "directory/wholeness.hpp"
 #include "planning/repair.hpp"
 
 namespace pset {
@@ -64,8 +65,16 @@ Result<> check_drain(const Bitmap& nodes, const Directory& directory, const Star
   return {};
 }
 
-Result<> check_drain(const Bitmap& nodes, const Directory& directory, Duration wall_time,
-                     const Bitmap& late) {
+Result<> check_dispensable(const Bitmap& nodes, const Directory& directory, Duration wall_time,
+                           const Bitmap& late) {
+  std::optional<NodeId> writer;
+  nodes.for_each([&](NodeId node) {
+    if (may_hold_results(directory, node)) writer = node;
+  });
+  if (writer) {
+    return fail(PSET_CONFLICT, "a task on node {} has left the job, and may be writing its results",
+                writer->value);
+  }
   Effort spent = 0;
   return check_drain(nodes, directory, Startup(directory), {directory, late, wall_time}, wall_time,
                      spent);

@@ -17,8 +17,8 @@ namespace pset {
 [[nodiscard]] Result<> check_drain(const Bitmap& nodes, const Directory& directory,
                                    const Startup& startup, const SparePicker& spares,
                                    Duration wall_time, Effort& spent);
-// The same, away from the coordinator.
-[[nodiscard]] Result<> check_drain(const Bitmap& nodes, const Directory& directory,
-                                   Duration wall_time, const Bitmap& late = {});
+// The same for a retirement, which also takes the supervisors that wait for results.
+[[nodiscard]] Result<> check_dispensable(const Bitmap& nodes, const Directory& directory,
+                                         Duration wall_time, const Bitmap& late = {});
 
 }  // namespace pset

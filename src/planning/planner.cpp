@@ -169,7 +169,7 @@ bool Planner::can_spare(const std::vector<NodeId>& nodes, Duration wall_time,
                         const Bitmap& late) const {
   Bitmap leaving;
   for (const NodeId node : nodes) leaving.set(node);
-  return !has_deaths() && check_drain(leaving, state_->ahead, wall_time, late);
+  return !has_deaths() && check_dispensable(leaving, state_->ahead, wall_time, late);
 }
 
 Batch Planner::plan(const Moment& moment) {

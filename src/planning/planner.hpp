@@ -35,7 +35,7 @@ class Planner {
   // Deaths given between two plans go out as one epoch, before anything else.
   void evict(const Death& death);
   void evict_node(NodeId node, Cause cause);
-  // Whether evicting these nodes now would pass check_drain(). Never while deaths wait.
+  // Whether evicting these nodes now would pass check_dispensable(). Never while deaths wait.
   [[nodiscard]] bool can_spare(const std::vector<NodeId>& nodes, Duration wall_time,
                                const Bitmap& late) const;
 

@@ -148,15 +148,16 @@ class Server {
   Result<> carry_out(const Request& request, const End& end) {
     if (Result<> checked = check_reason(end.reason); !checked) return checked;
     const JobStatus& status = directory_.job_status();
-    const std::optional<End> unmet =
+    std::optional<End> loss =
         end.by_program ? directory_.open_repairs().loss(request.seen) : std::nullopt;
+    if (!loss) loss = loss_of_a_program(directory_);
     Change change{.end = end, .author = request.author};
     if (directory_.ended()) {
       change = {.status = {{.conclusion = status.loss().value_or(end)}}};
-    } else if (end.status == 0 && (unmet || status.loss() || !status.awaited().empty())) {
-      change.status = {.loss = unmet, .provisional = true};
+    } else if (end.status == 0 && (loss || status.loss() || !status.awaited().empty())) {
+      change.status = {.loss = loss, .provisional = true};
       if (status.awaited().empty())
-        change.status->conclusion = status.loss() ? status.loss() : unmet;
+        change.status->conclusion = status.loss() ? status.loss() : loss;
     }
     batch_.writer().add(std::move(change));
     return {};

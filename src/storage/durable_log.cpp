@@ -44,7 +44,8 @@ Opened renew(const DurableLog::Options& options, const StoredLog& old) {
   const log_format::FileHeader& header = old.header().value();
   const Recovered& state = old.state();
   const bool restates = !old.damage().empty() || (options.job && !old.job() && old.has_records());
-  const Write restated{state.term, state.readable, state.commit, state.last.next(), {}, {}, {}, state.torn};
+  const Write restated{state.term, state.readable, state.commit, state.last.next(), {}, {},
+                       {},         state.torn};
   const std::string tail =
       restates ? log_format::make_record(old.end(), restated, options.job).bytes : "";
   const fs::path& dir = options.dir;
@@ -263,7 +264,8 @@ Result<Write> DurableLog::patch_archive(const std::vector<Stretch>& patches) {
   const Recovered& state = old->state();
   ArchiveWriter& archive = archive_.value();
   return archive.rewind().and_then([&] { return archive.patch(patches); }).map([&] {
-    return Write{state.term, state.readable, state.commit, state.last.next(), {}, {}, snapshot, state.torn};
+    return Write{state.term, state.readable, state.commit, state.last.next(), {},
+                 {},         snapshot,       state.torn};
   });
 }
 

@@ -101,8 +101,9 @@ Result<> StoredLog::replay() {
 }
 
 // A record is begun only after the one before is synced. So only the last can be torn, and a bad
-// one with anything but room after it is damage, as is one that has filled all of its room. `written` is where the room began when the file
-// was opened: a running daemon may be filling it, and a record's own last bytes may look like it.
+// one with anything but room after it is damage, as is one that has filled all of its room.
+// `written` is where the room began when the file was opened: a running daemon may be filling it,
+// and a record's own last bytes may look like it.
 Result<> StoredLog::replay_records(uint64_t written) {
   const auto damaged_if = [&](bool damaged) {
     if (damaged) damage_ = fmt::format("the record at byte {} is damaged", end_.offset);
@@ -177,7 +178,8 @@ void StoredLog::apply(const Record& record, uint64_t size) {
     for (const uint64_t offset : record.piece_offsets) entries_.push_back(offset);
   }
   const Index last(base.value + entries_.size());
-  state_ = {record.term, record.readable, std::clamp(record.commit, base, last), last, base, record.torn};
+  state_ = {record.term, record.readable, std::clamp(record.commit, base, last), last,
+            base,        record.torn};
   end_.offset += size;
 }
 

@@ -10,6 +10,8 @@
 
 #include "wire/sodium.hpp"
 
+#include "base/address.hpp"
+
 namespace pset {
 namespace {
 
@@ -62,6 +64,7 @@ void Link::dial(uv_loop_t* loop, Address self, bool narrow) {
 
 void Link::answer(uv_stream_t* listener) {
   if (accept(listener) != 0) return end(Ending::kRefused);
+  caller_ = ip_of(remote());
   begin_handshake();
 }
 

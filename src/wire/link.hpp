@@ -118,6 +118,8 @@ class Link final : private Stream, private Channel::Listener {
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] Time copy_deadline() const { return open() ? copier_.deadline() : kNever; }
   [[nodiscard]] Address peer() const { return channel_.peer(); }
+  // The IP address of one that was accepted.
+  [[nodiscard]] uint32_t caller() const { return caller_; }
   [[nodiscard]] bool dialed() const { return dialed_; }
   [[nodiscard]] bool is_standby() const { return channel_.standby() && !promoted_; }
   [[nodiscard]] bool opening() const { return phase_ <= Phase::kHandshaking; }
@@ -171,6 +173,7 @@ class Link final : private Stream, private Channel::Listener {
   PathFacts path_;
   Time survey_at_{};
   Phase phase_ = Phase::kConnecting;
+  uint32_t caller_ = 0;
   bool dialed_;
   bool promoted_ = false;
   bool overdue_ = false;

@@ -332,12 +332,18 @@ void Transport::answer() {
   if (strangers_ > limits_.strangers) evict_stranger();
 }
 
-// The oldest that has sent no valid Hello goes, which may be the newcomer. So silent connections
-// can't keep daemons out, and a crowd of daemons can't undo each other's handshakes.
+// One that has sent no valid Hello goes: the oldest from the host that has most of them. So a flood
+// from elsewhere takes no daemon's place, and a crowd of daemons can't undo each other's
+// handshakes.
 void Transport::evict_stranger() {
-  const auto silent = std::ranges::find_if(
-      links_, [](const Link& link) { return link.opening() && link.peer() == Address(); });
-  if (silent != links_.end()) silent->end(Link::Ending::kRefused);
+  std::unordered_map<uint32_t, std::pair<Link*, size_t>> by_host;
+  std::pair<Link*, size_t> most;
+  for (Link& link : links_) {
+    if (!link.opening() || link.peer() != Address()) continue;
+    auto& calls = by_host.try_emplace(link.caller(), &link, 0).first->second;
+    if (++calls.second > most.second) most = calls;
+  }
+  if (most.first != nullptr) most.first->end(Link::Ending::kRefused);
 }
 
 // ---- News from links ----

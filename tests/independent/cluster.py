@@ -154,7 +154,7 @@ class Cluster:
     def kill_daemons(self, nodes: Iterable[int]) -> None:
         self._kill({f"daemon {node}": self.daemons.pop(node) for node in nodes})
 
-    def start_client(self, role: str, node: int) -> Client:
+    def start_client(self, role: str, node: int, **variables: str) -> Client:
         """Rank 0 and every fifth after it are busy, and the rest mostly idle.
 
         Every daemon takes part in each change, so the members of a large job pause for longer."""
@@ -175,7 +175,8 @@ class Cluster:
                        str(SLOTS), "--", self.folder / "rank", self.build / "bin/pset",
                        self.records, str(node), name]
         with (self.folder / "clients.log").open("a") as log:
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=log)
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=log,
+                                       env=os.environ | variables)
         self.clients.append(Client(name, role, node, rank, process))
         return self.clients[-1]
 
@@ -297,6 +298,7 @@ class Cluster:
         for waiter in [self.start_client("waiter", node) for node in [first, second, *rest[:3]]]:
             record = self.records / f"{waiter.name}.jsonl"
             until(lambda: record.exists() and '"op":"wait"' in record.read_text(), "a first view")
+        job = json.loads(self.operate("status", node=first))["job"]
         self.start_client("ender", first)
         self.await_clients(self.clients)
         with self.writer.span("stopping") as found:
@@ -305,7 +307,7 @@ class Cluster:
             found["nodes"] = [node for node, daemon in self.daemons.items()
                               if _exit_status(daemon, deadline) != 0]
         self.daemons = {node: self.daemons[node] for node in found["nodes"]}
-        self.start_client("waiter", second)
+        self.start_client("waiter", second, PSET_JOB_ID=job)
         self.await_clients(self.clients)
 
     def await_clients(self, clients: list[Client]) -> None:

@@ -146,7 +146,7 @@ class Tidewater(MpiJob):
         values = {value for _, value in results}
         if {role for role, _ in results} != {*ROLES} or len(values) != 1:
             raise Failed(f"not one result from every role: {sorted(results)}")
-        if self.pset("wait", "--timeout", "10s").returncode != 0:
+        if self.pset("wait", "--patience=0", "--timeout", "10s").returncode != 0:
             raise Failed("the job's status is not 0")
         return values.pop()
 

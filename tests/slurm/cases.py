@@ -153,8 +153,16 @@ def test_only_the_member_of_an_array_that_asks_for_it_is_requeued(submit):
     assert sorted((job.folder / "starts").read_text().split()) == ["1", "2", "2"]
 
 
+def test_a_job_is_requeued_whatever_it_inherits_from_the_job_that_submitted_it(submit):
+    program = '[ "$SLURM_RESTART_COUNT" = 1 ] && exec pset end; pset end --status 75'
+    job = submit("-N 1", "job.sbatch", "four.toml", "sh", "-c", program, tasks=1,
+                 SLURM_RESTART_COUNT="3", SLURM_ARRAY_JOB_ID="9999", SLURM_ARRAY_TASK_ID="2")
+    assert job.exit_status() == 0 and job.restarts() == 1
+
+
 def test_the_users_filters_and_a_warning_by_sigalrm_cost_nothing(submit):
-    job = submit("-w nid00[1-3] --export=NONE,PATH,LD_LIBRARY_PATH,SLURM_CONF,SQUEUE_PARTITION",
+    job = submit("-w nid00[1-3] "
+                 "--export=NONE,PATH,LD_LIBRARY_PATH,SLURM_CONF,PSET_TMPDIR,SQUEUE_PARTITION",
                  "job.sbatch", "--mpi", "three.toml", "bash", "-c",
                  "trap '' ALRM; echo ready; sleep 13", tasks=1, SQUEUE_PARTITION="debug")
     job.await_output("ready", count=3)

@@ -85,6 +85,14 @@ class Job:
             self.daemons[node].kill()
             self.daemons.pop(node).wait()
 
+    def spoil_log(self, node, word, spoil):
+        """Makes the last record with `word` the log's last, and passes its rest through `spoil`."""
+        log = self.dir(node) / "log"
+        data, end = log.read_bytes(), 36
+        while end <= (at := data.rindex(word)):
+            end += 16 + int.from_bytes(data[end:end + 4], "little")
+        log.write_bytes((data[:at] + spoil(data[at:end])).ljust(len(data), b"\xa5"))
+
     def messages(self, node):
         return (self.cluster.folder / f"messages-{id(self)}-{node}").read_text()
 

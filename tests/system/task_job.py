@@ -78,11 +78,12 @@ class Job:
                      "--spares", 1, *command], **options)]
                 self.waiter = self.tasks[0]
             else:
-                cluster.up(3, LAYOUT)
+                run = cluster.up(3, LAYOUT).status()["job"]
                 self.tasks = [cluster.start_rank(rank, node, [BIN / "pset", "task", *command],
                                                  **options) for rank, node in enumerate(nodes)]
                 self.waiter = cluster.start(
-                    [BIN / "pset", "wait", "--dir", cluster.node(0), "--stall", "3s"], **options)
+                    [BIN / "pset", "wait", "--dir", cluster.node(0), "--stall", "3s", "--id", run],
+                    **options)
         eventually(lambda: self.has("writing"))
 
     @property

@@ -45,4 +45,4 @@ def test_brackets_are_not_unpacked(make_cluster, words, complaint):
 def test_a_flag_keeps_its_brackets(make_cluster):
     cluster = make_cluster().up(1)
     cluster.json("end", "--reason", "[a,b]")
-    assert cluster.json("wait")["reason"] == "[a,b]"
+    assert cluster.json("wait", "--patience=0")["reason"] == "[a,b]"

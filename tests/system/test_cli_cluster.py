@@ -93,13 +93,13 @@ def test_init_waits_for_its_daemon_and_works_once(make_cluster):
 
 
 def test_wait_gives_the_status_during_and_after_the_job(job):
-    waiter = job.start_pset("wait")
+    waiter = job.start_pset("wait", "--id", job.status()["job"])
     job.json("end", "--status", 7, "--reason", "enough")
     assert waiter.wait(PATIENCE_S) == 7
     assert [rank.wait(PATIENCE_S) for rank in job.ranks] == [0] * 8
     eventually(lambda: not any(map(is_running, pids_in(job))))
     for node in range(3):
-        late = job.pset("wait", node=node)
+        late = job.pset("wait", "--patience=0", node=node)
         assert (late.returncode, late.stdout) == (7, "the job has ended with status 7: enough\n")
 
 
@@ -157,7 +157,7 @@ def test_run_returns_the_status_despite_idle_spares(make_cluster, then, status):
     assert run(cluster, "--spares", 2, "--", *WORKER, then, status).returncode == status
     assert len(pids_in(cluster)) == 3 + 8
     assert not any(map(is_running, pids_in(cluster)))
-    assert cluster.pset("wait").returncode == status
+    assert cluster.pset("wait", "--patience=0").returncode == status
 
 
 @pytest.mark.parametrize("program, status", [("true", 0), ("false", 1), ("no-such-program", 2)])

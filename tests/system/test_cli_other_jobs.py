@@ -55,7 +55,7 @@ def test_a_script_that_is_run_again_does_not_succeed_on_the_first_runs_end(make_
     first = job.id
     assert job.begin("--job=second").id != first
     assert job.pset(1, "end", "--status=3").returncode == 0
-    assert job.pset(1, "wait").returncode == 3
+    assert job.pset(1, "wait", "--patience=0").returncode == 3
 
 
 @pytest.mark.parametrize("set_aside", [False, True])
@@ -63,7 +63,7 @@ def test_a_rerun_does_not_succeed_on_the_first_end_where_init_does_not_run(make_
     job = Job(make_cluster(), [1, 2]).begin()
     assert job.pset(1, "end").returncode == 0
     job.daemons[2].wait(PATIENCE_S)
-    assert job.pset(2, "wait").returncode == 0
+    assert job.pset(2, "wait", "--patience=0").returncode == 0
     if set_aside:
         job.start(2, "--job=between")
         job.kill(2)

@@ -7,6 +7,7 @@ import signal
 import socket
 import struct
 import subprocess
+import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +16,7 @@ from pathlib import Path
 import by_hand
 import pset
 import pytest
-from harness import BIN, PATIENCE_S, Cluster, eventually, is_running
+from harness import BIN, PATIENCE_S, Cluster, eventually, is_running, run_pset
 
 LAYOUT = '[[set]]\nname = "coupled"\nranks = "0-2"\n'
 
@@ -54,7 +55,12 @@ class Job(Cluster):
                    or self.version(name, node))
 
     def has_stored(self, node, name):
-        return f"{name}@1" in self.pset("log", node=node).stdout
+        """From a copy, since the daemon would give what its disk lacks."""
+        with tempfile.TemporaryDirectory() as copy:
+            for file in "log", "archive":
+                with contextlib.suppress(FileNotFoundError):
+                    shutil.copy(self.node(node) / file, copy)
+            return f"{name}@1" in run_pset("log", "--dir", copy).stdout
 
     def absent(self):
         return self.status(0)["absent"]
@@ -96,7 +102,7 @@ def test_a_daemon_with_a_full_disk_leaves_word_of_the_end(job):
     with job.fault("full", 2):
         job.json("end", "--status=4", node=0)
         eventually(lambda: not is_running(job.daemon_pid(2)), 30)
-    assert job.pset("wait", "--patience=1s", node=2).returncode == 4
+    assert job.pset("wait", "--patience=0", node=2).returncode == 4
 
 
 def test_a_log_that_a_full_disk_has_left_behind_denies_no_set(job):
@@ -111,6 +117,40 @@ def test_a_log_that_a_full_disk_has_left_behind_denies_no_set(job):
         assert done.returncode in (0, 1), done.stderr
     assert job.pset("get", "ice@1", node=0).returncode == 0
     assert job.pset("get", "land@1", node=0).returncode == 2
+
+
+@pytest.mark.parametrize("kind", ["full", "hung"])
+def test_tasks_exits_are_judged_rightly_on_a_node_with_a_bad_disk(job, kind):
+    job.up(3, LAYOUT)
+    model = "import pset\nwith pset.attach() as me: me.rebuild('coupled')"
+    with job.fault(kind, 2):
+        tasks = [job.start_rank(rank, 0, [BIN / "pset", "task", "--", sys.executable, "-c", model])
+                 for rank in range(3)]
+        assert [task.wait(PATIENCE_S) for task in tasks] == [0, 0, 0]
+        assert job.json("end", "--by-exits", node=2)["status"] == 0
+
+
+def test_a_launcher_runs_its_ranks_on_a_disk_that_was_full_from_the_start(job):
+    hand = by_hand.Job(job, [1, 2, 3], PSET_JOB="tide")
+    hand.dir(3).with_suffix(".full").touch()
+    for node in hand.nodes:
+        hand.start(node)
+    assert hand.pset(1, "init", "--layout", job.layout(LAYOUT), "--wait=2s").returncode == 0
+    launchers = [hand.start_pset(node, "launch", "--slots=1", "--keep=1M", "--", "true")
+                 for node in hand.nodes]
+    assert [launcher.wait(PATIENCE_S) for launcher in reversed(launchers)] == [0, 0, 0]
+
+
+def test_the_daemon_names_its_job_when_its_note_cannot_be_read(job):
+    hand = by_hand.Job(job, [1], PSET_JOB="tide").begin()
+    note = hand.dir(1) / "_pset.job"
+    hand.daemons[1].send_signal(signal.SIGSTOP)
+    note.unlink()
+    note.mkdir()
+    hand.daemons[1].send_signal(signal.SIGCONT)
+    eventually(lambda: hand.pset(1, "ls").returncode == 0, 20)
+    other = by_hand.Job(job, [1], PSET_JOB="ebb")
+    eventually(lambda: 'belongs to job "tide"' in other.pset(1, "ls").stderr)
 
 
 def test_a_second_run_on_a_full_disk_does_not_take_the_first_ones_end(job):
@@ -291,7 +331,7 @@ def test_pset_run_waits_for_slow_disks_to_commit_the_end(job):
         time.sleep(2.6)
     assert run.wait(PATIENCE_S) == 7
     assert any(job.dir.glob("node*/_pset.ended"))
-    assert job.pset("wait").returncode == 7
+    assert job.pset("wait", "--patience=0").returncode == 7
 
 
 @pytest.mark.parametrize("flags", [[], ["--mpi"]], ids=["plain", "mpi"])
@@ -323,7 +363,7 @@ def test_pset_down_waits_for_slow_disks(job):
         time.sleep(5)
     assert down.wait(PATIENCE_S) == 0
     assert any(job.dir.glob("node*/_pset.ended"))
-    assert job.pset("wait").returncode == 143
+    assert job.pset("wait", "--patience=0").returncode == 143
 
 
 def test_a_daemon_starts_without_a_vote_while_its_log_cannot_be_synced(job):

@@ -1,16 +1,19 @@
 """Whose log a folder holds, whether its job has ended, and who else may have touched it."""
 
+import contextlib
 import os
 import shutil
 import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 from by_hand import ONE_RANK, Job, host
-from harness import BIN, PATIENCE_S, ROOT, eventually, is_running, run_pset
+from harness import BIN, PATIENCE_S, ROOT, Cluster, eventually, is_running, run_pset
 
 STRANGER = 61235
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
@@ -111,14 +114,14 @@ def test_wait_does_not_take_an_end_that_has_just_come_for_the_next_jobs(site, ki
     assert wait.wait(PATIENCE_S) == 7
 
 
-def test_wait_keeps_the_end_that_it_has_seen_if_the_folder_is_removed(site):
+def test_wait_takes_no_end_from_before_its_start_though_the_folder_is_removed(site):
     job = Job(site, [1]).begin()
     assert job.pset(1, "end", "--status=7").returncode == 0
     wait = job.start_pset(1, "wait", "--patience=3s")
     assert "waiting" in wait.stderr.readline()
     job.kill(1)
     shutil.rmtree(job.dir(1))
-    assert wait.wait(PATIENCE_S) == 7
+    assert wait.wait(PATIENCE_S) == 1 and f"--id {job.id}" in wait.stderr.read()
 
 
 def test_a_log_without_its_note_gives_another_job_no_status(site):
@@ -155,7 +158,7 @@ def test_a_daemon_refuses_a_whole_clusters_folder(site):
     assert job.spawn(1).wait(PATIENCE_S) == 2 and "whole cluster's" in job.messages(1)
     assert site.pset("wait").returncode == 1
     site.up(1).json("down")
-    assert site.pset("wait").returncode == 143
+    assert site.pset("wait", "--patience=0").returncode == 143
 
 
 def test_a_start_that_fails_deletes_no_jobs_log(site):
@@ -247,7 +250,7 @@ def test_a_damaged_log_gives_no_verdict_on_what_may_lie_beyond_the_damage(site):
 
 def test_up_waits_for_the_daemons_of_a_job_that_has_ended(site):
     site.up(3, None).json("end")
-    assert site.pset("wait").returncode == 0
+    assert site.pset("wait", "--patience=0").returncode == 0
     eventually((site.node(0) / "_pset.ended").exists)
     site.up(3, None)
 
@@ -424,3 +427,12 @@ def test_commands_neither_trust_nor_write_a_strangers_folder(site, as_link):
         attach = [sys.executable, "-c", "import pset; pset.attach(timeout=0.2)"]
         rank = site.start_rank(0, 0, attach, stderr=subprocess.PIPE)
         assert "Unreachable" in rank.communicate(timeout=PATIENCE_S)[1]  # and not "Ended"
+
+
+def test_init_says_how_many_nodes_have_their_log_only_in_memory():
+    with tempfile.TemporaryDirectory(prefix="pset-", dir="/dev/shm") as folder:
+        with contextlib.closing(Cluster(Path(folder))) as site:
+            job = Job(site, [1, 2])
+            for node in job.nodes:
+                job.start(node)
+            assert "only in memory on 2 of 2 nodes" in job.pset(1, "init").stderr

@@ -217,7 +217,7 @@ me.leave()""")
     job.cluster.kill_daemon(0)
     job.tasks[0].kill()
     job.go()
-    done = job.cluster.pset("wait", "--stall", "3s", node=1)
+    done = job.cluster.pset("wait", "--patience=0", "--stall", "3s", node=1)
     assert done.returncode == 0 and job.has("results"), done.stderr
 
 
@@ -269,3 +269,26 @@ def test_pset_down_gives_0_only_to_a_job_whose_members_have_left(make_cluster):
         eventually(lambda: all(cluster.status(node)["processes"] == 0 for node in range(3)))
         assert cluster.pset("down").returncode == 0
         assert cluster.pset("wait", "--patience", "0").returncode == status
+
+
+@only_tasks
+def test_watch_gives_the_final_status_and_not_the_provisional_one(start):
+    job = start(first="rank or [time.sleep(0.02) for _ in iter(pathlib.Path('end').exists, True)]\n"
+                      "rank or end()", last="sys.exit(9)")
+    watch = job.cluster.start_pset("watch", "--json")
+    watch.stdout.readline()
+    (job.cluster.folder / "end").touch()
+    eventually(lambda: job.cluster.status()["state"] == "ending")
+    job.go()
+    assert watch.communicate(timeout=PATIENCE_S)[0].endswith('{"ended":9}\n')
+
+
+@only_tasks
+def test_retire_spares_a_node_whose_task_has_left_and_writes_results(start):
+    job = start(first="rank or [time.sleep(0.02) for _ in iter(pathlib.Path('go').exists, True)]\n"
+                      "me.leave()")
+    job.stays_open(3)
+    done = job.cluster.pset("retire", 1)
+    assert done.returncode == 1 and "may be writing its results" in done.stderr
+    job.go()
+    assert job.status() == 0

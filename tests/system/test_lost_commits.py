@@ -8,8 +8,6 @@ import pytest
 from by_hand import Job
 from harness import PATIENCE_S, eventually
 
-ROOM = b"\xa5"
-
 
 @pytest.fixture
 def job(make_cluster):
@@ -28,15 +26,6 @@ def create(job, name, node=3):
     job.await_latest(node)
     assert job.pset(node, "publish", "create", name, "none").returncode == 0
     return json.loads(job.pset(node, "get", name, "--json").stdout)["version"]
-
-
-def spoil_last_record(job, node, spoil):
-    """That with ice@1. A later one can only have the commit index, and is left out."""
-    log = job.dir(node) / "log"
-    data, end = log.read_bytes(), 36
-    while end <= (at := data.rindex(b"ice")):
-        end += 16 + int.from_bytes(data[end:end + 4], "little")
-    log.write_bytes((data[:at] + spoil(data[at:end])).ljust(len(data), ROOM))
 
 
 def recover_without_node_1(job):
@@ -78,8 +67,9 @@ def test_a_process_follows_a_skip_and_reads_all_versions_on_both_sides(make_clus
                 recover_without_node_1(job)
                 job.await_latest(3)
             for _ in range(70):
-                made.append(me.publish(pset.Change().create("ice", []))["ice"].version)
-                me.publish(pset.Change().delete("ice", made[-1]))
+                ice = me.publish(pset.Change().create("ice", []))["ice"]
+                made.append(ice.version)
+                me.publish(pset.Change().delete(ice))
             create(job, f"mark{recovers}")
             eventually(lambda: b"mark" in (job.dir(3) / "log").read_bytes())
         assert made[70] > 10**6
@@ -88,7 +78,7 @@ def test_a_process_follows_a_skip_and_reads_all_versions_on_both_sides(make_clus
 
 def test_last_records_that_pass_for_torn_on_half_of_the_disks_reuse_no_version(job):
     for node in 1, 2:
-        spoil_last_record(job, node, lambda rest: b"")
+        job.spoil_log(node, b"ice", lambda rest: b"")
     for node in 1, 2:  # a start cuts the record, and the next must still know of it
         job.start(node).terminate()
         job.daemons[node].wait(PATIENCE_S)
@@ -98,7 +88,7 @@ def test_last_records_that_pass_for_torn_on_half_of_the_disks_reuse_no_version(j
 
 
 def test_one_torn_disk_of_three_skips_nothing(job):
-    spoil_last_record(job, 1, lambda rest: b"")
+    job.spoil_log(1, b"ice", lambda rest: b"")
     for node in job.nodes:
         job.start(node)
     assert create(job, "sea") == 1
@@ -107,7 +97,7 @@ def test_one_torn_disk_of_three_skips_nothing(job):
 
 def test_the_job_waits_if_the_last_record_has_rotted_on_half_of_the_disks(job):
     for node in 1, 2:
-        spoil_last_record(job, node, lambda rest: b"j" + rest[1:-1] + b"j")
+        job.spoil_log(node, b"ice", lambda rest: b"j" + rest[1:-1] + b"j")
     for node in job.nodes:
         job.start(node)
     assert all((job.dir(node) / "log.damaged.1").exists() for node in (1, 2))

@@ -220,7 +220,6 @@ def ended_job(site):
     return job
 
 
-@pytest.mark.xfail(reason="nothing tells this from a look at the first run's status", strict=True)
 def test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_name(site):
     job = ended_job(site)
     assert job.pset(1, "wait", "--patience=200ms").returncode != 0
@@ -236,7 +235,6 @@ def test_a_process_that_starts_before_its_daemon_does_not_take_the_last_runs_end
     eventually(lambda: job.status(1)["processes"] == 1)
 
 
-@pytest.mark.xfail(reason="nothing tells it from a process of the first run", strict=True)
 def test_no_process_takes_the_last_runs_end_however_late_its_daemon_is(site):
     with pytest.raises(pset.Unreachable):
         pset.attach(ended_job(site).dir(1), rank=0, timeout=1)
@@ -269,7 +267,7 @@ def test_wait_asks_other_nodes_though_the_port_that_it_picked_is_taken(site):
     job = Job(site, [1, 2, 3]).begin()
     job.kill(3)
     job.env |= {"LD_PRELOAD": str(shim), "ASAN_OPTIONS": "verify_asan_link_order=0"}
-    wait = job.start_pset(3, "wait")
+    wait = job.start_pset(3, "wait", "--id", job.id)
     assert "taken\n" in wait.stderr
     job.pset(1, "end", "--status=7")
     assert wait.wait(PATIENCE_S) == 7
@@ -338,7 +336,7 @@ def test_nobody_with_a_name_gets_in_while_the_note_is_gone(site):
 
 def test_the_log_has_the_end_when_wait_returns(site):
     job = Job(site, [1, 2, 3]).begin()
-    wait = job.start_pset(1, "wait")
+    wait = job.start_pset(1, "wait", "--id", job.id)
     assert job.pset(2, "publish", "create", "ice", "none").returncode == 0
     assert job.pset(2, "end", "--status=7").returncode == 0
     assert wait.wait(PATIENCE_S) == 7

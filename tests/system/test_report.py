@@ -81,7 +81,7 @@ def test_a_rank_ends_the_job_whatever_other_sets_meet(make_cluster):
     for node in (0, 1):
         job.start([BIN / "pset", "launch", "--dir", job.node(node), "--set", "coupled", "--slots=1",
                    "--", "sh", "-c", "[ $PSET_WORLD_RANK = 1 ] || exec sleep 100; exit 3"])
-    assert job.pset("wait").returncode == 3
+    assert job.pset("wait", "--patience=0").returncode == 3
     assert report(job)[0]["faults"][0]["recovery"] == "ended the job"
 
 
@@ -102,7 +102,7 @@ def test_a_damaged_copy_gets_no_verdict(job):
     for number in range(20):
         job.json("publish", "create", f"filler{number}", "none")
     job.json("end")
-    assert job.pset("wait").returncode == 0
+    assert job.pset("wait", "--patience=0").returncode == 0
     saved = job.folder / "saved"
     saved.mkdir()
     shutil.copy(job.node(0) / "log", saved)

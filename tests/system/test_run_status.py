@@ -151,7 +151,8 @@ def test_a_closing_line_that_cannot_be_written_changes_no_status(make_cluster, s
     cluster = make_cluster()
     layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0"\n')
     with open("/dev/full", "w") as full:
-        for words in ["run", "--layout", layout, "--", "sh", "-c", f"exit {status}"], ["wait"]:
+        for words in (["run", "--layout", layout, "--", "sh", "-c", f"exit {status}"],
+                      ["wait", "--patience=0"]):
             done = subprocess.run([BIN / "pset", words[0], "--dir", cluster.dir, *words[1:]],
                                   stdout=full, stderr=subprocess.PIPE, text=True)
             assert done.returncode == status and "No space" in done.stderr
@@ -164,7 +165,8 @@ def test_a_reader_that_has_gone_changes_no_status(make_cluster):
     os.close(reader)
     with open(writer, "w") as pipe:
         for program, status in ("exit 75", 75), ("echo lost; exit 0", 128 + signal.SIGPIPE):
-            for words in ["run", "--layout", layout, "--", "sh", "-c", program], ["wait"]:
+            for words in (["run", "--layout", layout, "--", "sh", "-c", program],
+                          ["wait", "--patience=0"]):
                 assert subprocess.call([BIN / "pset", words[0], "--dir", cluster.dir, *words[1:]],
                                        stdout=pipe, stderr=pipe) == status
 

@@ -5,9 +5,10 @@ import shutil
 import signal
 import subprocess
 
+import pset
 import pytest
 from by_hand import Job
-from harness import PATIENCE_S
+from harness import PATIENCE_S, eventually
 
 BEYOND_THE_HANDOVER_S = 6
 
@@ -33,10 +34,9 @@ def assert_still_waits(command, seconds=BEYOND_THE_HANDOVER_S):
         command.wait(seconds)
 
 
-def test_wait_outlasts_a_late_daemon_once_the_last_runs_status_has_been_given(make_cluster):
+def test_wait_outlasts_a_late_daemon_and_names_the_last_runs_id(make_cluster):
     job = begin(make_cluster(), 1)
     end(job)
-    assert job.pset(1, "wait", "--patience=100ms").returncode == 0
     again = job.pset(1, "wait", "--patience=100ms")
     assert again.returncode == 1 and f"pset wait --id {job.id}" in again.stderr
     wait = job.start_pset(1, "wait")
@@ -52,11 +52,12 @@ def take_released_names(folder):
             path.rename(folder / name)
 
 
-def test_the_status_in_a_released_folder_is_given_once(make_cluster):
+def test_the_status_in_a_released_folder_is_given_only_for_its_id(make_cluster):
     job = begin(make_cluster(), 1)
     end(job)
     take_released_names(job.dir(1))
-    assert [job.pset(1, "wait", "--patience=100ms").returncode for _ in range(2)] == [0, 1]
+    assert job.pset(1, "wait", "--patience=100ms").returncode == 1
+    assert job.pset(1, "wait", "--id", job.id).returncode == 0
 
 
 def test_a_released_folder_whose_daemon_has_died_gets_no_verdict(make_cluster):
@@ -119,3 +120,48 @@ def test_wait_does_not_go_over_to_the_run_that_replaces_the_one_it_has_seen_at_w
     end(job.init(), 7)
     wait.send_signal(signal.SIGCONT)
     assert wait.wait(PATIENCE_S) == 1
+
+
+def test_nobody_takes_an_end_from_the_last_runs_daemon_while_that_lingers(make_cluster):
+    job = begin(make_cluster(), 1, 2, 3)
+    job.kill(3)  # the others stay for it
+    assert job.pset(1, "end").returncode == 0
+    eventually((job.dir(1) / "_pset.ended").exists)
+    for command in ["wait"], ["launch", "true"]:
+        done = job.pset(1, command[0], "--patience=200ms", *command[1:])
+        assert done.returncode == 1 and "no new run has come" in done.stderr
+    assert job.pset(3, "wait", "--patience=2s").returncode == 1  # from the others
+    with pytest.raises(pset.Unreachable, match="no new daemon has come"):
+        pset.attach(job.dir(1), rank=0, timeout=3)
+
+
+def test_latecomers_that_have_the_runs_id_get_its_end(make_cluster, monkeypatch):
+    job = begin(make_cluster(), 1)
+    end(job, 7)
+    job.env["PSET_JOB_ID"] = job.id
+    assert job.pset(1, "wait").returncode == job.pset(1, "launch", "true").returncode == 7
+    monkeypatch.setenv("PSET_JOB_ID", job.id)
+    with pytest.raises(pset.Ended):
+        pset.attach(job.dir(1), rank=0, timeout=PATIENCE_S)
+
+
+def test_whoever_has_another_runs_id_is_kept_out_of_a_running_job(make_cluster, monkeypatch):
+    job = begin(make_cluster(), 1)
+    job.env["PSET_JOB_ID"] = "1234"
+    for command in ["end"], ["wait", "--patience=0"], ["launch", "--patience=1s", "true"]:
+        assert "and not job 0000000000001234" in job.pset(1, *command).stderr
+    monkeypatch.setenv("PSET_JOB_ID", "1234")
+    with pytest.raises(pset.BadArgument, match="PSET_JOB_ID names another"):
+        pset.attach(job.dir(1), rank=0, timeout=PATIENCE_S)
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
+                   reason="without an id, nothing tells it from a late process of the first job")
+def test_a_process_that_is_long_before_its_refused_daemon_leaves_the_job_of_that_name(make_cluster):
+    job = begin(make_cluster(), 1)
+    second = Job(job.cluster, [1], PSET_JOB="tide")
+    rank = second.start_rank(1)
+    eventually(lambda: job.status(1)["processes"] == 1)
+    assert_still_waits(rank)
+    assert second.spawn(1).wait() == 1
+    rank.wait(2)

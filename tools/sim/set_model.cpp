@@ -72,8 +72,11 @@ void SetModel::change_set(const SetChange& change, bool repair) {
               "a repair of {} moved the survivor at rank {}", name, rank);
     }
   }
-  versions.push_back(
-      {.number = version, .members = std::move(members), .made = epoch_, .repair = change.repair, .parents = parents});
+  versions.push_back({.number = version,
+                      .members = std::move(members),
+                      .made = epoch_,
+                      .repair = change.repair,
+                      .parents = parents});
 }
 
 void SetModel::meet(const Met& met) {

@@ -96,6 +96,7 @@ int diff(const Context& context, const DiffOptions& options) {
   SetName from_name = parse_set_name(options.from);
   const SetName to_name = options.to.empty() ? SetName{from_name.name} : parse_set_name(options.to);
   Replay replay(context.dir);
+  replay.warn_of_gap();
   Version last_but_one;
   replay.run([&](const Event& event) {
     const Version before = replay.before().last_version(from_name.name);
@@ -120,7 +121,7 @@ int diff(const Context& context, const DiffOptions& options) {
                     render_diff);
   // The last version may lie beyond the damage.
   const bool needs_last = from_name.version == Version() || to_name.version == Version();
-  return needs_last && replay.is_damaged() ? kExitFailure : kExitOk;
+  return needs_last && replay.lacks_entries() ? kExitFailure : kExitOk;
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ bool EmptyWatch::finds_no_majority(const admin::Status& status) {
   }
   // Another job on those ports is then the next one, and not the last, for which daemons wait.
   if ((knows_its_job(status) || was_told_of_its_end(status)) && !std::exchange(greets_, true)) {
-    const Result<Identity> identity = read_job_note(dir_).and_then(launch::identity_in);
+    const Result<Identity> identity = find_job_note(dir_).and_then(launch::identity_in);
     if (identity) survey_->greet_as(*identity);
   }
   return survey_->finds_no_majority();

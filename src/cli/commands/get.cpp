@@ -47,6 +47,7 @@ Listing ask_daemon(const std::filesystem::path& dir, const SetName& name) {
 Listing read_log(const std::filesystem::path& dir, const SetName& name) {
   Listing listing{name};
   Replay replay(dir);
+  replay.warn_of_gap();
   replay.run([&](const Event& event) {
     if (event.kind != EventKind::kAttach) return;
     for (const Attached& row : event.change->attached.rows()) {

@@ -93,6 +93,12 @@ int init(const Context& context, const JobPlan& plan) {
   const admin::Init request = plan.request();
   const Daemon daemon = await_daemon(context.dir, plan.wait);
   const admin::Status status = must(begin_job(daemon.dir, request).map_error(with_advice));
+  if (status.diskless != 0) {
+    progress(fmt::format(
+        "the log is only in memory on {} of {}; if half of the nodes lose theirs, as in a power "
+        "cut, commits are lost",
+        status.diskless, counted(status.roster_size, "node")));
+  }
   context.out.say({{"job", to_text(status.job)}, {"nodes", status.roster_size}},
                   fmt::format("job {} has begun on {}", to_text(status.job),
                               counted(status.roster_size, "node")));

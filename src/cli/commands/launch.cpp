@@ -23,6 +23,7 @@
 #include "launch/libraries.hpp"
 #include "launch/peer_watch.hpp"
 #include "launch/process.hpp"
+#include "local/end_note.hpp"
 #include "local/job_note.hpp"
 
 namespace pset::cli {
@@ -41,8 +42,13 @@ struct LaunchOptions {
 // The daemon's status once it has a seat in a job, or the job has ended.
 admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
-  if (const std::optional<End> end = await_successor(dir, "launch", patience))
-    return {.ended = end};
+  if (claim.run == JobId()) {
+    await_successor(dir, patience);
+  } else if (const std::optional<int32_t> status = read_end_note(dir, claim.run)) {
+    return {.ended = End{*status}};
+  } else {
+    await_run(dir, claim.run, patience);
+  }
   // Every node has a launcher, and at a job's start all of them are here.
   EmptyWatch empty(dir, patience, std::max<Duration>(patience / 16, kPollInterval));
   for (Time heard = current_time();; std::this_thread::sleep_for(kPollInterval)) {
@@ -50,6 +56,8 @@ admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
     if (status && status->ended) must(check_job(dir, claim, Intent::kTakePart));
     const bool known = status && knows_its_job(*status);
     if (known && status->self && status->applied != Index() && JobLog(dir).last() != Index()) {
+      require_run(dir, status->job, claim.run);
+      claim_run(status->job);
       return *status;
     }
     const EmptyWatch::Verdict verdict =
@@ -142,15 +150,13 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.shared_file = options.shared_file;
   if (flags.keep_bytes != 0) {
     plan.keep = {flags.keep_bytes, context.dir,
-                 must(read_job_note(context.dir).and_then(launch::identity_in)), status.host.rack};
+                 must(find_job_note(context.dir).and_then(launch::identity_in)), status.host.rack};
   }
   plan.first_rank = options.first_rank ? *options.first_rank
                                        : agree_on_first_rank(context.dir, status, plan.slots,
                                                              layout, options.patience);
   plan.contacts_in_order = [&] { return contacts_in(context.dir); };
-  const int exit_status = must(launch::run_launcher(plan));
-  note_status_given(context.dir, "launch");
-  return exit_status;
+  return must(launch::run_launcher(plan));
 }
 
 struct CheckpointOptions {

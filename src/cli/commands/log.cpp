@@ -90,6 +90,7 @@ std::string render_event(const Json& event) {
 int log(const Context& context, const LogOptions& options) {
   const SetName wanted = options.set.empty() ? SetName() : parse_set_name(options.set);
   Replay replay(context.dir);
+  replay.warn_of_gap();
   std::deque<Json> tail;
   replay.run([&](const Event& event) {
     const bool routine = event.kind == EventKind::kAttach || event.kind == EventKind::kMeeting ||
@@ -102,7 +103,7 @@ int log(const Context& context, const LogOptions& options) {
   if (!wanted.name.empty()) replay.require_name(wanted.name);
   if (wanted.version != Version()) std::ignore = replay.history(wanted);
   for (const Json& event : tail) context.out.print(event, render_event);
-  return replay.is_damaged() ? kExitFailure : kExitOk;
+  return replay.lacks_entries() ? kExitFailure : kExitOk;
 }
 
 }  // namespace

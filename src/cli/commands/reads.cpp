@@ -1,11 +1,14 @@
 // pset ls, pset watch
 #include <map>
+#include <thread>
 
 #include "cli/commands.hpp"
 #include "cli/commands/get.hpp"
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
+#include "cli/which_run.hpp"
 #include "cli/words.hpp"
+#include "local/end_note.hpp"
 
 namespace pset::cli {
 namespace {
@@ -89,6 +92,22 @@ void warn_of_unknown(const pset_view& view, const std::vector<std::string>& name
   }
 }
 
+// Processes are told of the end while its status is still provisional.
+int32_t await_final_status(const std::filesystem::path& dir, JobId job) {
+  for (;; std::this_thread::sleep_for(kQuickAnswer)) {
+    const Result<Daemon> daemon = find_daemon(dir);
+    const bool same = daemon && daemon->status.job == job;
+    if (same && daemon->status.ended) return daemon->status.ended->status;
+    for (const std::filesystem::path& node : daemon_directories(dir)) {
+      if (const std::optional<int32_t> status = read_end_note(node, job)) return *status;
+    }
+    if (!same && (daemon || daemon.error().status != PSET_TIMED_OUT)) {
+      throw Failure(PSET_UNREACHABLE,
+                    "the job is ending, but its daemon went before it had a status; see pset wait");
+    }
+  }
+}
+
 int watch(const Context& context, const WatchOptions& options) {
   for (const std::string& name : options.names) must(check_name(name));
   const auto say_ended = [&](int64_t status) {
@@ -102,7 +121,11 @@ int watch(const Context& context, const WatchOptions& options) {
   bool first = true;
   for (uint64_t shown = 0; shown < options.count;) {
     const Observer::Next next = observer.next(PSET_FOREVER);
-    if (next.ended) return say_ended(*next.ended);
+    if (next.ended && is_part_of_a_rank()) {
+      context.out.say({{"ending", *next.ended}}, "the job is ending, and waits for its processes");
+      return kExitOk;
+    }
+    if (next.ended) return say_ended(await_final_status(context.dir, daemon.status.job));
     if (std::exchange(first, false)) warn_of_unknown(*next.view, options.names);
     const Json change = changes.next(*next.view, next.skipped);
     const bool changed = !change["sets"].empty() || !change["deleted"].empty();

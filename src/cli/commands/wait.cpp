@@ -3,7 +3,6 @@
 #include <sysexits.h>
 
 #include <algorithm>
-#include <charconv>
 #include <thread>
 
 #include "base/duration.hpp"
@@ -55,10 +54,6 @@ struct Sight {
   std::optional<Error> lost;  // why no daemon is left, not even a paused one
   Stall stall;
 };
-
-bool is_part_of_a_rank() {
-  return std::getenv("PSET_SUPERVISED") != nullptr || std::getenv("PSET_WORLD_RANK") != nullptr;
-}
 
 // The final status waits for every rank, so a rank's own script must not wait for that.
 std::optional<End> end_in(const admin::Status& status) {
@@ -118,28 +113,25 @@ class ClusterWatch {
   explicit ClusterWatch(fs::path dir) : dir_(std::move(dir)) {}
 
   // As await_successor() does for a daemon's directory.
-  std::optional<End> await_next_run(Duration patience) {
-    const Duration handover = std::min(patience, kHandoverTime);
+  void await_next_run(Duration patience) {
     // No run starts on the shelf, and the next to be put there is not the one that was asked for.
     const fs::path folder = fs::canonical(dir_);
     const bool shelved = is_local_cluster(folder.parent_path()) &&
                          folder == previous_directory(folder.parent_path());
-    if (handover == Duration::zero() || shelved) return std::nullopt;
+    if (patience == Duration::zero() || shelved) return;
     const std::optional<JobIdentity> first = run_in(dir_);
-    std::optional<End> end = look().end;
-    if (!end) return std::nullopt;
-    announce_wait_for_successor(dir_, handover);
+    if (!look().end) return;
+    announce_wait_for_successor(dir_, patience);
     for (Duration waited{};;) {
       const Time before = current_time();
       std::this_thread::sleep_for(kPollInterval);
       const bool claimed = is_claimed(dir_);  // first, since a claim outlasts the last run's place
-      if (run_in(dir_) != first) return std::nullopt;
+      if (run_in(dir_) != first) return;
       waited += std::min(current_time() - before, kLongestLook);
-      if (!claimed && waited >= handover) return end;
-      if (waited >= patience) {
-        throw Failure(PSET_TIMED_OUT, "a new job has claimed {}, but has not started after {}",
-                      dir_.string(), format_duration(patience));
-      }
+      if (waited < patience) continue;
+      if (!claimed) throw no_new_run(dir_, run_id_in(dir_));
+      throw Failure(PSET_TIMED_OUT, "a new job has claimed {}, but has not started after {}",
+                    dir_.string(), format_duration(patience));
     }
   }
 
@@ -266,9 +258,10 @@ class NodeWatch {
 
   // An earlier job may still have it, and a later one may take it.
   Result<> check_directory() {
-    const Result<JobNote> note = read_job_note(dir_);
+    const Result<JobNote> note = find_job_note(dir_);
     if (note_ && note && note->identity != note_->identity) {
-      if (current_time() >= sure_at_) {
+      const bool was_over = remote_ && remote_->end() && !remote_->was_in_time();
+      if (current_time() >= sure_at_ && !was_over) {
         return fail(PSET_CONFLICT, "another job has taken {}", dir_.string());
       }
       note_.reset();
@@ -327,7 +320,7 @@ class NodeWatch {
     Roster roster;
     try {
       JobLog log(dir_);
-      log.warn();
+      if (log.lacks_entries()) progress(log.gap());
       if (std::optional<End> end = log.end(); end || !peers_.empty()) return end;
       known_ = log.last();
       for (auto next = log.after(Index()); next; next = log.after(next->index)) {
@@ -357,10 +350,12 @@ class NodeWatch {
     // Empty daemons stay for ever, but too few of them can begin no job.
     const bool alive =
         remote_->watch(kLookInterval) && (remote_->has_job() || !finds_no_majority(hosts));
-    // This node's log lacks that end, so nothing has waited for a new job's daemon yet.
-    if (remote_->end() && current_time() < std::min(sure_at_, began_ + patience_)) {
+    // This node has missed that end, but it is older than this command all the same.
+    const bool is_meant = meant_ != JobId() || sure_at_ == Time() || remote_->was_in_time() ||
+                          patience_ == Duration::zero() || is_part_of_a_rank();
+    if (remote_->end() && !is_meant) {
       std::this_thread::sleep_for(kLookInterval);
-      return {};
+      return {.lost = Error{PSET_CONFLICT, no_new_run(dir_, run()).what()}};
     }
     return {remote_->end(), alive ? std::nullopt : lost};
   }
@@ -407,17 +402,15 @@ int wait(const Context& context, const WaitOptions& options) {
   bool cluster = is_cluster();
   if (cluster) must(check_uncontested(context.dir, JobClaim::from_environment()));
   ClusterWatch nodes(context.dir);
-  const auto tell = [&](const End& end) {
-    note_status_given(context.dir, "wait");
-    return conclude(context.out, end);
-  };
-  if (options.id != JobId()) {
-    await_run(context.dir, options.id, options.patience);
-  } else if (const auto end = cluster ? nodes.await_next_run(options.patience)
-                                      : await_successor(context.dir, "wait", options.patience)) {
-    return tell(*end);
+  const JobId id = options.id != JobId() ? options.id : JobClaim::from_environment().run;
+  if (id != JobId()) {
+    claim_run(id);
+    await_run(context.dir, id, options.patience);
+  } else if (!is_part_of_a_rank()) {
+    cluster ? nodes.await_next_run(options.patience)
+            : await_successor(context.dir, options.patience);
   }
-  NodeWatch node(context.dir, options.patience, options.id);
+  NodeWatch node(context.dir, options.patience, id);
   const Time start = current_time();
   Duration lost_for{};
   Duration stalled_for{};
@@ -426,14 +419,14 @@ int wait(const Context& context, const WaitOptions& options) {
   while (true) {
     const Time before = current_time();
     // An empty directory may become one, but not for a run that has its id already.
-    cluster = cluster || (options.id == JobId() && is_cluster());
+    cluster = cluster || (id == JobId() && is_cluster());
     if (cluster && before - start < kHandoverTime) {
       must(check_uncontested(context.dir, JobClaim::from_environment()));
     }
     const Sight sight = cluster ? nodes.look() : node.look();
     if (sight.end && is_part_of_a_rank()) return conclude(context.out, *sight.end);
     if (sight.end && !cluster) await_end_on_disk(context.dir);
-    if (sight.end) return tell(*sight.end);
+    if (sight.end) return conclude(context.out, *sight.end);
     const Duration spent = std::min(current_time() - before, kLongestLook);
     lost_for = sight.lost ? lost_for + spent : Duration();
     if (sight.lost && lost_for >= options.patience) throw Failure(*sight.lost);
@@ -468,8 +461,8 @@ void add_wait(Commands& commands) {
   add_duration(app, "--patience", options.patience,
                "Give up when the job has had no daemon for this long");
   const auto read_id = [&id = options.id](const std::string& text) {
-    const char* end = text.data() + text.size();
-    if (std::from_chars(text.data(), end, id.value, 16).ptr != end || id == JobId())
+    id = parse_job_id(text).value_or(JobId());
+    if (id == JobId())
       throw CLI::ValidationError("--id", "it takes a job's id, as pset init prints it");
   };
   app.add_option_function<std::string>("--id", read_id, "Answer only for the run with this id")

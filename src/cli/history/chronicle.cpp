@@ -1,6 +1,7 @@
 #include "cli/history/chronicle.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "cli/history/page.hpp"
 #include "cli/history/replay.hpp"
@@ -16,7 +17,7 @@ namespace {
 
 class Chronicler {
  public:
-  explicit Chronicler(const std::filesystem::path& dir) : replay_(dir) {}
+  explicit Chronicler(const std::filesystem::path& dir) : replay_(dir) { replay_.warn_of_gap(); }
 
   Chronicle read() && {
     replay_.run([this](const Event& event) { note(event); });
@@ -152,6 +153,7 @@ class Chronicler {
     fault.hosts = replay_.hosts_of(event.nodes);
     fault.effects = replay_.effects(event);
     recoveries_.add_fault(event.time, losses, before);
+    entries_[story_.faults.size()] = event.index;
     const auto ends_world = [&](const SetChange& set) { return replay_.is_world(set.set.name); };
     if (!outage_of_ && std::ranges::any_of(event.change->sets, ends_world))
       outage_of_ = story_.faults.size();
@@ -237,6 +239,15 @@ class Chronicler {
     raise(node, state);
   }
 
+  // Work stands still from the fault itself, and goes on only when the old ranks' leases are over.
+  void add_waits(Fault& fault, Index entry) const {
+    if (fault.recovery.state != Recovery::State::kRecovered) return;
+    Duration& taken = fault.recovery.taken;
+    if (const auto end = replay_.lease_ends().find(entry); end != replay_.lease_ends().end())
+      taken = std::max(taken, end->second - fault.time);
+    taken += fault.before_verdict();
+  }
+
   void judge() {
     const Directory& directory = replay_.directory();
     const Reserves reserves = survey_reserves(directory, story_.last);
@@ -262,6 +273,7 @@ class Chronicler {
         std::move(recoveries_).finish(directory.view(), finished);
     for (size_t fault = 0; fault < recoveries.size(); ++fault) {
       story_.faults[fault].recovery = recoveries[fault];
+      add_waits(story_.faults[fault], entries_[fault]);
     }
     if (story_.unrecovered() == 0) return;
     story_.problems.push_back("it has not recovered from " +
@@ -288,6 +300,7 @@ class Chronicler {
   Bitmap used_;                   // nodes that have had a process
   std::optional<Layout> layout_;  // the directory drops its sets once all are formed
   Recoveries recoveries_{[this](const Set& set) { return is_damaged(set, replay_.directory()); }};
+  std::map<size_t, Index> entries_;  // by fault
   WorkLedger work_;
   std::optional<size_t> outage_of_;  // the fault since which no world has made progress
   std::optional<Blame> blamed_;      // the last of a rank
@@ -308,6 +321,11 @@ std::string catch_up(const std::filesystem::path& dir) {
 }
 
 }  // namespace
+
+Duration Fault::before_verdict() const {
+  const auto count = std::min<ptrdiff_t>(std::ssize(stages.times), RepairStages::kAlarm);
+  return std::accumulate(stages.times.begin(), stages.times.begin() + count, Duration());
+}
 
 std::vector<Duration> Chronicle::recoveries() const {
   std::vector<Duration> times;

@@ -26,6 +26,9 @@ struct Fault {
   std::optional<LostWork> lost;
   std::optional<Duration> outage;  // until a later MPI world's first progress
   RepairStages stages;
+
+  // From the first sign of it until `time`.
+  [[nodiscard]] Duration before_verdict() const;
 };
 
 // An election, a change of the roster, an operator's action, the beginning or the end.
@@ -36,7 +39,7 @@ struct Milestone {
 
 struct SetStory {
   std::vector<std::pair<Version, Duration>> times;
-  uint32_t size = 0;            // of the last
+  uint32_t size = 0;  // of the last
   uint32_t vacancies = 0;
   bool deleted = false;
 };

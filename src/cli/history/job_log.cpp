@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "cli/daemons.hpp"
+#include "base/lists.hpp"
 #include "cli/which_run.hpp"
 #include "local/end_note.hpp"
 #include "storage/data_directory.hpp"
@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 // A daemon takes 10 s to give up a part that it can't read.
 constexpr Duration kTimeToMend = std::chrono::seconds(30);
 constexpr Duration kMendingInterval = std::chrono::milliseconds(100);
+constexpr Duration kTimeToFetch = std::chrono::seconds(5);  // for each stretch
 constexpr Duration kTimeToWrite = std::chrono::seconds(5);
 
 // Those that have seen the end come first, and then those that were written last. In a copy the
@@ -34,68 +35,79 @@ std::vector<fs::path> likeliest_logs(const fs::path& dir) {
   return dirs;
 }
 
-// The disk's commit index lags the daemon's. An entry of the daemon's own term is its
-// coordinator's, and so are all before it; those up to the daemon's commit index are committed.
-// Without that check, the disk might still hold an entry that is about to be cut.
-Index committed_through(StoredLog& log, const admin::Status& status) {
-  const Index claimed = std::min(status.commit, log.state().last);
-  if (claimed <= log.state().commit) return log.state().commit;
-  const bool current = must(log.read(log.state().last))->term == status.term;
-  return current ? claimed : log.state().commit;
-}
-
-// A daemon has the view before its disk has the history, by far if it has just joined.
-std::unique_ptr<StoredLog> open_when_written(const Daemon& daemon) {
-  constexpr int kMostLooks = 50;
-  constexpr std::chrono::milliseconds kLookInterval(20);
-  for (int looks = 1;; ++looks) {
-    std::unique_ptr<StoredLog> log = must(StoredLog::open_read_only(daemon.dir));
-    const bool hopeless = !daemon.status.disk_error.empty() || !log->damage().empty();
-    if (log->state().last >= daemon.status.commit || hopeless || looks == kMostLooks) return log;
-    std::this_thread::sleep_for(kLookInterval);
-  }
-}
-
 }  // namespace
 
 JobLog::JobLog(const fs::path& dir) {
   must(check_owner(dir));
   if (const Result<Daemon> daemon = find_daemon(dir)) {
     if (daemon->dir == dir) require_sure(*daemon);
-    const admin::Status& status = daemon->status;
-    if (status.in_touch && status.roster_size > 1) daemon_ = daemon->dir;
-    log_ = open_when_written(*daemon);
-    last_ = committed_through(*log_, status);
-    if (!status.disk_error.empty() || log_->state().last < status.commit) {
-      gap_ = fmt::format(
-          "this node's log is behind the job, so ask on another node: {}",
-          status.disk_error.empty() ? "it is still being fetched or written" : status.disk_error);
-      is_behind_ = true;
-    } else if (!status.in_touch && !status.ended) {
-      gap_ = "this node has no quorum, so its log can't tell what has become of the job";
-    }
+    read_beside(*daemon);
     if (may_be_a_straggler(*daemon, dir)) {
       std::ignore = take_longest_log(dir);
       if (end()) gap_.clear();
     }
   } else {
-    const std::optional<Error> first_error = take_longest_log(dir);
-    if (!log_) throw Failure(first_error.value());
-    if (!end() &&
-        (has_had_daemon(dir) || std::ranges::any_of(daemon_directories(dir), has_daemon))) {
-      gap_ = "this node's daemon does not answer, so its log can't tell what has become of the job";
-    } else if (log_->state().last > last_ && !end()) {
-      gap_ = "its daemons were stopped before they had noted whether the last entries count";
-    }
-    may_be_cut_short_ = has_roomless_copy_ && !end();
-    if (may_be_cut_short_) gap_ = "this copy of the log has no end, and may be cut short";
+    read_alone(dir);
   }
-  last_ = std::min(last_, log_->state().last);
-  if (is_damaged()) gap_ = "showing the log up to its damage: " + log_->damage();
+  if (log_ && !log_->damage().empty() && told_.empty())
+    lack("showing the log up to its damage: " + log_->damage());
 }
 
-void JobLog::warn() const {
-  if (!gap_.empty() && (is_behind_ || may_be_cut_short_ || is_damaged())) progress(gap_);
+// The file spares the daemon the reading of a long history. A failing disk's may hang.
+void JobLog::read_beside(const Daemon& daemon) {
+  const admin::Status& status = daemon.status;
+  if (status.in_touch && status.roster_size > 1) daemon_ = daemon.dir;
+  if (status.disk_error.empty()) std::ignore = take_longest_log(daemon.dir);
+  if (!fetch_rest(daemon)) std::ignore = take_longest_log(daemon.dir);
+  if (last_ < status.commit && status.commit > Index(1)) {
+    lack(fmt::format(
+        "this node's log is behind the job, so ask on another node: {}",
+        status.disk_error.empty() ? "it is still being fetched or written" : status.disk_error));
+  } else if (!status.in_touch && !status.ended) {
+    gap_ = "this node has no quorum, so its log can't tell what has become of the job";
+  }
+}
+
+// Entry 1 is applied only with the next.
+bool JobLog::fetch_rest(const Daemon& daemon) {
+  if (daemon.status.commit <= Index(1)) return false;
+  for (Time until = current_time() + kTimeToFetch; last_ < daemon.status.commit;) {
+    Result<admin::Entries> more = admin::read_log(daemon.dir, {last_}, kTimeToFetch);
+    if (!more || more->job != daemon.status.job) return false;
+    if (more->entries.empty()) {
+      if (current_time() >= until) return false;
+      std::this_thread::sleep_for(kPollInterval);
+      continue;
+    }
+    last_ = more->entries.back().index;
+    move_onto(told_, more->entries);
+    until = current_time() + kTimeToFetch;
+  }
+  return true;
+}
+
+void JobLog::read_alone(const fs::path& dir) {
+  const std::optional<Error> first_error = take_longest_log(dir);
+  if (!log_) throw Failure(first_error.value());
+  if (end()) return;
+  const std::vector<fs::path> nodes = daemon_directories(dir);
+  const auto has_end_note = [](const fs::path& node) { return read_end_note(node).has_value(); };
+  if (std::ranges::any_of(nodes, has_end_note)) {
+    lack("the job has ended, but this log stops before that: it was cut short, or its disk failed");
+  } else if (has_roomless_copy_) {
+    lack("this copy of the log has no end, and may be cut short");
+  } else if (has_had_daemon(dir) || std::ranges::any_of(nodes, has_daemon)) {
+    gap_ = "this node's daemon does not answer, so its log can't tell what has become of the job";
+  }
+  if (const uint64_t more = log_->state().last.value - last_.value; more != 0) {
+    gap_ += fmt::format("{}not shown are {} of its entries, the last, which may be committed",
+                        gap_.empty() ? "its daemons were stopped in mid-work; " : "; ", more);
+  }
+}
+
+void JobLog::lack(std::string why) {
+  gap_ = std::move(why);
+  lacks_entries_ = true;
 }
 
 std::optional<Error> JobLog::take_longest_log(const fs::path& dir) {
@@ -107,7 +119,8 @@ std::optional<Error> JobLog::take_longest_log(const fs::path& dir) {
     // any of a cluster's logs may have been the longest.
     if (log && (*log)->intact_size() < (*log)->end().offset + log_format::kRecordHeaderBytes)
       has_roomless_copy_ = has_roomless_copy_ || is_a_copy(candidate);
-    if (!log || (log_ && (*log)->state().commit <= last_)) continue;
+    if (!log || ((log_ || !told_.empty()) && (*log)->state().commit <= last_)) continue;
+    told_.clear();
     log_ = *std::move(log);
     last_ = log_->state().commit;
     if (end()) break;
@@ -117,6 +130,11 @@ std::optional<Error> JobLog::take_longest_log(const fs::path& dir) {
 
 // Damage that the daemon has not met yet is shown to it. It then fetches a sound copy.
 Result<IndexedEntry> JobLog::recall(Index after) {
+  if (!log_ || after >= log_->state().commit) {
+    const auto told = std::ranges::upper_bound(told_, after, {}, &IndexedEntry::index);
+    if (told != told_.end()) return *told;
+    return fail(PSET_NOT_FOUND, "no entry after {} is known to be committed", after.value);
+  }
   Result<IndexedEntry> next = log_->recall(after);
   if (next || next.error().status != PSET_SYSTEM_ERROR || !daemon_) return next;
   const fs::path dir = *std::exchange(daemon_, std::nullopt);
@@ -125,7 +143,9 @@ Result<IndexedEntry> JobLog::recall(Index after) {
   for (const Time until = current_time() + kTimeToMend; current_time() < until;) {
     std::this_thread::sleep_for(kMendingInterval);
     auto mended = StoredLog::open_read_only(dir);
-    if (!mended || (*mended)->job() != log_->job() || (*mended)->state().commit < last_) continue;
+    if (!mended || (*mended)->job() != log_->job() ||
+        (*mended)->state().commit < log_->state().commit)
+      continue;
     if (Result<IndexedEntry> found = (*mended)->recall(after)) {
       log_ = *std::move(mended);
       daemon_ = dir;
@@ -143,7 +163,14 @@ std::optional<IndexedEntry> JobLog::after(Index index) {
 
 EntryPointer JobLog::entry(Index index) { return must(only_at(index, recall(index.previous()))); }
 
-std::optional<End> JobLog::end() { return must(log_->find_end(last_)); }
+std::optional<End> JobLog::end() {
+  for (const IndexedEntry& told : told_) {
+    for (const Change& change : batch_of(*told.entry).changes) {
+      if (std::optional<End> end = conclusion_in(change)) return end;
+    }
+  }
+  return log_ ? must(log_->find_end(log_->state().commit)) : std::nullopt;
+}
 
 Result<std::optional<End>> find_end(const fs::path& dir) {
   const Result<Daemon> daemon = find_daemon(dir);

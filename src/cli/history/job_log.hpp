@@ -1,10 +1,12 @@
-// The committed part of a job's log, read from a daemon's directory with or without the daemon.
+// The committed part of a job's log, from a daemon's directory. A daemon that is there gives what
+// its disk lacks.
 #pragma once
 
 #include <filesystem>
 #include <memory>
 #include <optional>
 
+#include "cli/daemons.hpp"
 #include "cli/output.hpp"
 #include "directory/change.hpp"
 #include "storage/stored_log.hpp"
@@ -19,12 +21,10 @@ class JobLog {
 
   // The last entry that is known to be committed.
   [[nodiscard]] Index last() const { return last_; }
-  // Why the job is known to have more than that; empty if it is not.
+  // Why the job may have more than that; empty if it can't.
   [[nodiscard]] const std::string& gap() const { return gap_; }
-  [[nodiscard]] bool is_damaged() const { return !log_->damage().empty(); }
-  [[nodiscard]] bool may_be_cut_short() const { return may_be_cut_short_; }
-  // Says so if the log is damaged, cut short, or behind its own daemon.
-  void warn() const;
+  // Whether the gap has entries that this node knew of, or may: the log is damaged, cut or behind.
+  [[nodiscard]] bool lacks_entries() const { return lacks_entries_ && !gap_.empty(); }
   // The next one that is kept. Compaction drops entries that have only meetings, or nothing.
   [[nodiscard]] std::optional<IndexedEntry> after(Index index);
   // One that is kept.
@@ -35,17 +35,21 @@ class JobLog {
   [[nodiscard]] std::optional<End> end();
 
  private:
+  void read_beside(const Daemon& daemon);
+  [[nodiscard]] bool fetch_rest(const Daemon& daemon);
+  void read_alone(const std::filesystem::path& dir);
+  void lack(std::string why);
   // Of those in `dir`, if it has more than `log_`. Gives the first failure to open one.
   [[nodiscard]] std::optional<Error> take_longest_log(const std::filesystem::path& dir);
   [[nodiscard]] Result<IndexedEntry> recall(Index after);
 
   std::optional<std::filesystem::path> daemon_;  // its directory, if one has peers to mend it from
-  std::unique_ptr<StoredLog> log_;
+  std::unique_ptr<StoredLog> log_;               // null if the daemon has told all
+  std::vector<IndexedEntry> told_;  // by the daemon, after those that `log_` has as committed
   Index last_;
   std::string gap_;
-  bool is_behind_ = false;
+  bool lacks_entries_ = false;
   bool has_roomless_copy_ = false;  // among the logs that were opened
-  bool may_be_cut_short_ = false;
 };
 
 // The job's end if it has come: from a daemon, or else from what the daemons left on disk.

@@ -229,9 +229,9 @@ std::string render_tables(const Chronicle& story) {
 
 std::string render_page(const Chronicle& story) {
   return kHead + render_heading(story) + render_verdict(story) + render_figures(story) +
-         "<h2>Timeline</h2>\n<p>Recovery runs from the logged verdict until the sets that lost a "
-         "member are whole and have met again. A verdict of silence comes a timeout after its "
-         "fault. Lost work counts from the last committed checkpoint. Point at a mark or a node "
+         "<h2>Timeline</h2>\n<p>Recovery runs from a fault's first sign until the sets that lost a "
+         "member are whole and have met again, and replaced ranks' leases are over. "
+         "Lost work counts from the last committed checkpoint. Point at a mark or a node "
          "for details.</p>\n" +
          render_timeline(story) + render_rack_map(story) + render_tables(story) + "</html>\n";
 }

@@ -86,7 +86,8 @@ class Timeline {
     Lane lane;
     for (size_t place = 0; place < sets.size(); ++place) {
       const auto& [name, set] = *sets[place];
-      for (const auto& [version, time] : set.times) add(lane, time, 1, to_text(SetName{name, version}));
+      for (const auto& [version, time] : set.times)
+        add(lane, time, 1, to_text(SetName{name, version}));
       if (place < kMostSetLanes) draw(name, "", std::exchange(lane, {}), "version", kLaneHeight);
     }
     if (lane.empty()) return;

@@ -11,19 +11,6 @@ const char* to_text(Recovery::State state) {
   return kWords.at(static_cast<size_t>(state));
 }
 
-std::set<std::string> sets_within(const std::string& name, const View& view) {
-  std::set<std::string> within{name};
-  for (std::vector unread{name}; !unread.empty();) {
-    const SetPointer set = view.find(unread.back());
-    unread.pop_back();
-    if (!set) continue;
-    for (const std::string& parent : set->parents) {
-      if (within.insert(parent).second) unread.push_back(parent);
-    }
-  }
-  return within;
-}
-
 // One that has been deleted is; one that has yet to be formed is not.
 bool Recoveries::are_whole(const std::vector<std::string>& names, const View& view) const {
   return std::ranges::none_of(names, [&](const std::string& name) {

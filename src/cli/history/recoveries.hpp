@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "directory/directory.hpp"
+#include "directory/wholeness.hpp"
 
 namespace pset::cli {
 
@@ -23,14 +23,11 @@ struct Recovery {
     kFatal     // launchers ended the job for it
   };
   State state = State::kNotNeeded;
-  Duration taken{};  // with kRecovered: from the verdict
+  Duration taken{};  // with kRecovered
   [[nodiscard]] bool pending() const { return state >= State::kUnmet; }
 };
 
 [[nodiscard]] const char* to_text(Recovery::State state);
-
-// The sets all of whose members were at a meeting on `name`: itself, and those that it follows.
-[[nodiscard]] std::set<std::string> sets_within(const std::string& name, const View& view);
 
 class Recoveries {
  public:

@@ -94,6 +94,7 @@ void RemoteLog::seek_job(Time now, Address from, JobId job, const Pong& pong) {
     seen_empty_.insert(from);
   } else if (pong.has_beat || (pong.ended && seen_empty_.contains(from))) {
     job_ = job;
+    was_in_time_ = true;
     ask(now, from);
   }
 }
@@ -113,6 +114,7 @@ void RemoteLog::on_message(Time now, Address from, std::string_view body) {
     index = index.next();
     if (index == known_.next() && index <= pulled->log.commit) learn(*entry);
   }
+  if (pulled->in_touch && !pulled->more && !end_) was_in_time_ = true;
   if (pulled->more && known_ != before) ask(now, from);
 }
 

@@ -27,10 +27,8 @@ class RemoteLog final : private Transport::Receiver {
   [[nodiscard]] bool watch(Duration time);
   [[nodiscard]] const std::optional<End>& end() const { return end_; }
   [[nodiscard]] bool has_job() const { return job_ != JobId(); }
-  // For one that was given no job. Fewer empty daemons may be nodes of `ended` that have rebooted.
-  [[nodiscard]] bool shows_a_run_after(JobId ended) const {
-    return (has_job() && job_ != ended) || 2 * seen_empty_.size() > peers_.size();
-  }
+  // Whether it has seen the job before its end.
+  [[nodiscard]] bool was_in_time() const { return was_in_time_; }
 
  private:
   void on_message(Time now, Address from, std::string_view body) override;
@@ -52,6 +50,7 @@ class RemoteLog final : private Transport::Receiver {
   uint64_t turn_ = 0;
   std::map<Address, Time> unanswered_;  // since when
   bool answered_ = false;
+  bool was_in_time_ = false;
   Index known_;
   SnapshotFetch snapshot_;
   std::optional<End> end_;

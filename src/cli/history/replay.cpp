@@ -20,6 +20,8 @@ const char* word_for(Cause cause) {
       return "crashed";
     case Cause::kFrozen:
       return "froze";
+    case Cause::kMissing:
+      return "did not come back to the restarted daemon";
     case Cause::kNodeSilent:
       return "went silent with the node";
     case Cause::kNodeRetired:
@@ -122,7 +124,7 @@ std::string to_text(const SetChange& change) {
 
 bool is_fault(Cause cause) {
   return cause == Cause::kCrashed || cause == Cause::kFrozen || cause == Cause::kNeverCame ||
-         cause == Cause::kMissedMeeting || is_node_fault(cause);
+         cause == Cause::kMissedMeeting || cause == Cause::kMissing || is_node_fault(cause);
 }
 
 bool is_node_fault(Cause cause) {
@@ -152,6 +154,7 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
       if (conclusion_in(change)) std::tie(change.author, change.origin) = ended_by;
       time =
           entry->time + std::clamp<Duration>(change.delay.value_or(Duration()), {}, kLongestDelay);
+      note_leases(index, time, change);
       before_ = change.sets.empty() ? View() : directory_.view();
       must(directory_.apply(index, entry->time, change));
       for (WorldEnd& end : worlds_.advance(time, change, directory_)) {
@@ -160,6 +163,14 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
       tell(explain(change), &change);
     }
   }
+}
+
+void Replay::note_leases(Index index, Duration time, const Change& change) {
+  if (change.ousted) lease_ends_[index] = time + change.ousted->lease_left;
+  if (!change.leases_over) return;
+  const auto first = lease_ends_.upper_bound(std::exchange(leases_over_at_, index));
+  for (auto wait = first; wait != lease_ends_.end(); ++wait)
+    wait->second = std::min(wait->second, time);
 }
 
 std::optional<NodeId> Replay::coordinator() const {
@@ -172,7 +183,6 @@ std::optional<NodeId> Replay::coordinator() const {
 
 void Replay::require_name(const std::string& name) const {
   if (directory_.view().last_version(name) != Version()) return;
-  if (is_damaged()) throw Failure(PSET_SYSTEM_ERROR, "no set {:?} comes before the damage", name);
   std::vector<std::string> known;
   for (const SetPointer& set : directory_.view().sets()) known.push_back(set->id.name);
   const Failure unknown = unknown_name("set", name, known);
@@ -308,7 +318,8 @@ std::vector<Event> Replay::explain(const Change& change) const {
     events.back().nodes.set(outcome.block->node);
   }
   if (change.skip) {
-    note(EventKind::kControl, "commits may have been lost, so version numbers skip ahead", kCoordinator);
+    note(EventKind::kControl, "commits may have been lost, so version numbers skip ahead",
+         kCoordinator);
   }
   if (change.hold) {
     note(EventKind::kControl, change.hold->held ? "evictions held" : "evictions resumed",

@@ -52,7 +52,10 @@ struct Event {
 
 class Replay {
  public:
-  explicit Replay(const std::filesystem::path& dir) : log_(dir) { log_.warn(); }
+  explicit Replay(const std::filesystem::path& dir) : log_(dir) {}
+  void warn_of_gap() const {
+    if (!gap().empty()) progress(gap());
+  }
 
   // Calls `visit` for each event in order, with its change already applied. Call it once.
   void run(const std::function<void(const Event&)>& visit);
@@ -63,10 +66,12 @@ class Replay {
   [[nodiscard]] const View& before() const { return before_; }
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] const std::string& gap() const { return log_.gap(); }
-  [[nodiscard]] bool is_damaged() const { return log_.is_damaged() || log_.may_be_cut_short(); }
+  [[nodiscard]] bool lacks_entries() const { return log_.lacks_entries(); }
   // Whether launchers have met on this name.
   [[nodiscard]] bool is_world(const std::string& name) const { return worlds_.has(name); }
   [[nodiscard]] const std::map<Epoch, RepairStages>& repairs() const { return repairs_; }
+  // By entry, until when new ranks waited for the leases of those that it ousted.
+  [[nodiscard]] const std::map<Index, Duration>& lease_ends() const { return lease_ends_; }
   [[nodiscard]] JobId job() const { return job_; }
   [[nodiscard]] std::optional<NodeId> coordinator() const;
 
@@ -87,6 +92,7 @@ class Replay {
   [[nodiscard]] std::vector<std::string> effects(const Event& event) const;
 
  private:
+  void note_leases(Index index, Duration time, const Change& change);
   [[nodiscard]] std::optional<NodeId> origin_of(const Change& change) const;
   [[nodiscard]] std::string author_of(const Change& change) const;
   [[nodiscard]] bool renews_world(const Change& change) const;
@@ -102,6 +108,8 @@ class Replay {
   Worlds worlds_;
   Roster roster_;
   std::map<Epoch, RepairStages> repairs_;
+  std::map<Index, Duration> lease_ends_;
+  Index leases_over_at_;
   JobId job_;
   Term term_;
 };

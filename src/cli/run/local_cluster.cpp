@@ -211,6 +211,7 @@ JobId LocalCluster::start(const ClusterPlan& plan, const admin::Init& init, Chil
   if (outlive_us) fs::remove(state_ / kStarting / kCleared);
   try {
     const JobId job = must(begin_job(node_directory(state_, 0), init)).job;
+    claim_run(job);
     await_daemons(children, init.patience, true);
     return job;
   } catch (...) {

@@ -40,34 +40,38 @@ bool are_spares_of_other_labels(const Directory& directory, const Layout& layout
 
 class Places {
  public:
-  Places(const std::filesystem::path& state, const Layout& layout,
-         const std::vector<RankExit>& exits, const std::set<uint32_t>& running)
-      : layout_(layout) {
-    for (const RankExit& exit : exits) exits_[exit.label] = exit;
-    try {
-      Replay replay(state);
-      replay.run([&](const Event& event) {
-        if (event.change == nullptr) return;
-        note_spares(event);
-        for (const SetChange& changed : event.change->sets) {
-          const std::string& name = changed.set.name;
-          // The layout's ranks are what was launched, even if the program has deleted their set.
-          if (changed.deleted && std::ranges::count(layout.sets, name, &LayoutSet::name) > 0)
-            deleted_.try_emplace(name, replay.before().find(name));
-          if (SetPointer set = replay.directory().view().find(name)) {
-            present_[name] = std::move(set);
-          } else {
-            present_.erase(name);
-          }
-        }
-      });
-      directory_ = replay.directory();
-    } catch (const Failure& failure) {
-      progress(failure.what());  // then no spare is known to have taken a rank
+  explicit Places(Layout layout = {}) : layout_(std::move(layout)) {}
+
+  // Takes each event of the replay.
+  void note(const Event& event, const Replay& replay) {
+    if (layout_.sets.empty()) layout_ = replay.directory().layout();
+    if (event.change == nullptr) return;
+    note_spares(event);
+    for (const SetChange& changed : event.change->sets) {
+      const std::string& name = changed.set.name;
+      // The layout's ranks are what was launched, even if the program has deleted their set.
+      if (changed.deleted && std::ranges::count(layout_.sets, name, &LayoutSet::name) > 0)
+        deleted_.try_emplace(name, replay.before().find(name));
+      if (SetPointer set = replay.directory().view().find(name)) {
+        present_[name] = std::move(set);
+      } else {
+        present_.erase(name);
+      }
     }
-    busy_ = other_than_spares(directory_, running);
   }
 
+  [[nodiscard]] int status(Directory directory, const std::vector<RankExit>& exits,
+                           const std::set<uint32_t>& running) {
+    directory_ = std::move(directory);
+    for (const RankExit& exit : exits) exits_[exit.label] = exit;
+    busy_ = other_than_spares(directory_, running);
+    if (std::ranges::count(exits, 0, &RankExit::status) != 0 && are_finished()) return 0;
+    const auto failure =
+        std::ranges::find_if(exits, [](const RankExit& exit) { return exit.status != 0; });
+    return failure == exits.end() ? 1 : failure->status;
+  }
+
+ private:
   [[nodiscard]] bool are_finished() const {
     bool finished = true;
     for (const Sets* sets : {&present_, &deleted_}) {
@@ -88,7 +92,6 @@ class Places {
     return finished;
   }
 
- private:
   using Sets = std::map<std::string, SetPointer>;
   struct Succession {
     ProcessId predecessor;
@@ -144,7 +147,7 @@ class Places {
     return record ? record->label : Label{0, process.value - 1};
   }
 
-  const Layout& layout_;
+  Layout layout_;
   std::map<Label, RankExit> exits_;
   Directory directory_;
   std::set<uint32_t> busy_;                      // ranks that are running, and not as spares
@@ -160,6 +163,7 @@ bool are_spares(const std::filesystem::path& state, const Layout& layout,
                 const std::set<uint32_t>& ranks) {
   try {
     Replay replay(state);
+    if (replay.lacks_entries()) return false;
     replay.run([](const Event& /*event*/) {});
     const std::set<uint32_t> others = other_than_spares(replay.directory(), ranks);
     return others.empty() || are_spares_of_other_labels(replay.directory(), layout, others,
@@ -171,23 +175,28 @@ bool are_spares(const std::filesystem::path& state, const Layout& layout,
 
 int status_by_exits(const std::filesystem::path& state, const Layout& layout,
                     const std::vector<RankExit>& exits, const std::set<uint32_t>& running) {
-  if (std::ranges::count(exits, 0, &RankExit::status) != 0 &&
-      Places(state, layout, exits, running).are_finished()) {
-    return 0;
+  Places places(layout);
+  try {
+    Replay replay(state);
+    if (replay.lacks_entries()) throw Failure(PSET_SYSTEM_ERROR, "{}", replay.gap());
+    replay.run([&](const Event& event) { places.note(event, replay); });
+    return places.status(replay.directory(), exits, running);
+  } catch (const Failure& failure) {
+    progress(failure.what());  // then no spare is known to have taken a rank
+    return Places(layout).status({}, exits, running);
   }
-  const auto failure =
-      std::ranges::find_if(exits, [](const RankExit& exit) { return exit.status != 0; });
-  return failure == exits.end() ? 1 : failure->status;
 }
 
 std::optional<LoggedExits> judge_logged_exits(const std::filesystem::path& dir) {
   std::ignore = Observer(find_job(dir)).latest();  // or this node might lack the last exits
   Replay replay(dir);
-  Layout layout;
+  if (!replay.gap().empty())
+    throw Failure(PSET_SYSTEM_ERROR, "the tasks' exits can't be judged here: {}", replay.gap());
+  Places places;
   std::vector<RankExit> exits;
   LoggedExits judged;
   replay.run([&](const Event& event) {
-    if (layout.sets.empty()) layout = replay.directory().layout();
+    places.note(event, replay);
     if (event.change == nullptr) return;
     for (const Departed& departed : event.change->departed)
       judged.ends_in_node_loss = is_node_fault(departed.cause);
@@ -195,7 +204,7 @@ std::optional<LoggedExits> judge_logged_exits(const std::filesystem::path& dir) 
       exits.insert(exits.end(), status->exits.begin(), status->exits.end());
   });
   if (exits.empty()) return std::nullopt;
-  judged.status = status_by_exits(dir, layout, exits, {});
+  judged.status = places.status(replay.directory(), exits, {});
   return judged;
 }
 

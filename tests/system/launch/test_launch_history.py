@@ -6,7 +6,7 @@ import time
 from datetime import datetime
 
 import pytest
-from harness import eventually, is_running
+from harness import LAYOUT, eventually, is_running
 
 RANK_4 = "rank 4 (atmosphere/0, on node 2)"
 
@@ -99,3 +99,22 @@ def test_a_launcher_that_leaves_while_rounds_are_slow_is_no_fault(start_world):
     assert [rank["node"] for rank in world.ranks(restarts=1)] == list("003322")
     world.finish()
     assert report_of(world)["faults"] == [] and "crashed" not in world.cluster.pset("log").stdout
+
+
+def test_a_recovery_counts_the_silence_and_the_lease(start_world):
+    world = start_world("--spare-nodes", 1)
+    world.ranks()
+    world.lose_node(1)
+    world.ranks(restarts=1)
+    world.finish()
+    [fault] = report_of(world)["faults"]
+    assert fault["recovery_ms"] >= max(fault["stages_ms"]["silence"], 400)
+
+
+def test_a_world_that_has_lost_all_ranks_of_one_set_does_not_succeed(start_world):
+    world = start_world(layout=LAYOUT.replace('"4-5"', '"4-5"\non_failure = "shrink"'))
+    world.ranks()
+    world.lose_node(2)
+    world.ranks(restarts=1, size=4)
+    (world.cluster.folder / "stop").touch()
+    assert world.status() == 74 and "faults took all ranks of atmosphere" in world.log()

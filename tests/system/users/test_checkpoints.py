@@ -75,7 +75,7 @@ def test_tidewater_keeps_its_last_checkpoint_on_a_full_disk_and_notices_damage(t
     def status_of_job(steps):
         with mpi_job.Tidewater() as job:
             job.launch(steps, 0, spares=0, checkpoints=tmp_path)
-            return job.pset("wait", "--timeout", "60s").returncode
+            return job.pset("wait", "--patience=0", "--timeout", "60s").returncode
 
     assert status_of_job(10) == 0
     (tmp_path / "draft-3").symlink_to("/dev/full")

@@ -119,7 +119,7 @@ def test_a_rank_that_dies_or_freezes_before_mpi_has_started_is_replaced(job, nam
 @pytest.mark.parametrize("status, ending", [(3, 3), (0, 1)])
 def test_an_exit_before_mpi_has_started_ends_the_job(job, status, ending):
     start_behind(job, f'[ $PSET_WORLD_RANK = 5 ] && exit {status}; sleep 0.5; exec "$@"')
-    assert job.await_exit() == job.pset("wait").returncode == ending
+    assert job.await_exit() == job.pset("wait", "--patience=0").returncode == ending
 
 
 def test_a_spare_node_on_which_the_program_cannot_start_leaves_the_job(job):
@@ -167,7 +167,7 @@ def test_ranks_that_all_fail_after_the_end_keep_their_results_and_the_status(job
     start_one_loop(job, how, program=BIN / "mpi-aborts", ranks=8)
     job.await_lines("in coupled@1", 6)
     job.pset("end")
-    assert job.await_exit() == job.pset("wait").returncode == 7
+    assert job.await_exit() == job.pset("wait", "--patience=0").returncode == 7
     assert job.find("results written") and not job.find("reported dead")
 
 
@@ -212,7 +212,7 @@ def test_wrappers_that_all_exit_with_an_error_after_the_end_give_the_job_their_s
 def test_a_program_that_always_fails_ends_the_job_with_its_own_status(job, how, status, ranks):
     start_one_loop(job, how, program=BIN / "mpi-aborts", ranks=ranks)
     assert job.await_exit() == status
-    ended = job.pset("wait")
+    ended = job.pset("wait", "--patience=0")
     assert ended.returncode == status
     assert "(ocean/2, " in ended.stdout + ended.stderr
     assert "crash number 5" in ended.stdout + ended.stderr
@@ -344,7 +344,7 @@ def test_a_rebuild_that_times_out_goes_on_in_the_next_call(job):
 @pytest.mark.parametrize("when", ["start", "step", "close"])
 def test_an_abort_ends_the_job_with_its_code(job, when):
     start_one_loop(job, when, program=BIN / "mpi-aborts", ranks=8)
-    ended = job.pset("wait", "--timeout", "60s")
+    ended = job.pset("wait", "--patience=0", "--timeout", "60s")
     assert ended.returncode == 7
     assert "MPI rank 2 aborted with code 7" in ended.stdout + ended.stderr
     assert not job.find("in coupled@2")
@@ -403,7 +403,7 @@ def test_each_rank_gets_its_communicators_and_a_spare_takes_the_same_ranks(job):
     job.await_exit()
     heard = Counter(match.string for match in job.find("hears"))
     assert set(heard) == set(once) and min(heard.values()) >= 2
-    assert job.pset("wait").returncode == 0
+    assert job.pset("wait", "--patience=0").returncode == 0
 
 
 @pytest.mark.parametrize("names, complaint", [

@@ -35,7 +35,7 @@ def play(job):
 def finish(job):
     (job.folder / "write").touch()
     job.pset("end")
-    return job.pset("wait", "--timeout", "60s").returncode
+    return job.pset("wait", "--patience=0", "--timeout", "60s").returncode
 
 
 def test_a_rank_that_leaves_breaks_none_of_its_neighbours_connections(play):
@@ -87,7 +87,8 @@ def test_the_status_waits_for_a_node_whose_ranks_have_all_left(play):
 def test_a_job_whose_ranks_all_leave_ends_with_their_status(play, status):
     job = play("all", status, ranks=8)
     (job.folder / "write").touch()
-    assert job.pset("wait", "--timeout", "20s").returncode == job.launchers[1].wait(60) == status
+    waited = job.pset("wait", "--patience=0", "--timeout", "20s")
+    assert waited.returncode == job.launchers[1].wait(60) == status
     job.await_lines("results written", 6)
 
 

@@ -168,7 +168,7 @@ TEST_F(Placement, ADrainThatWouldLeaveRanksVacantChangesNothing) {
   add_spares({1, 3}, 3);
   Drain both{NodeId(1)};
   both.others.set(NodeId(2));
-  EXPECT_FALSE(check_drain(both.nodes(), job.directory, job.wall_time()));
+  EXPECT_FALSE(check_dispensable(both.nodes(), job.directory, job.wall_time()));
   EXPECT_THAT(job.ask(both), IsRefused(PSET_CONFLICT, "leave 5 ranks vacant"));
   EXPECT_EQ(job.view().epoch(), Epoch(1));
   EXPECT_TRUE(job.directory.drained().empty());

@@ -27,6 +27,15 @@ TEST(View, IsReadAndDroppedByOtherThreadsWhileTheOriginalChanges) {
   }
 }
 
+TEST(View, AUnionWithoutItsParentIsRefusedInAnEntryAndInASnapshot) {
+  const Job job(kCoupled, 6);
+  const Change orphaning{.sets = {{.set = at("ice", 1), .deleted = true}}};
+  EXPECT_FALSE(Directory(job.directory).apply(Index(99), {}, orphaning));
+  View view = job.view();
+  ASSERT_TRUE(view.apply(Index(99), orphaning));
+  EXPECT_FALSE(decode<View>(encode(view)));
+}
+
 TEST(View, ListsItsSetsInByteOrder) {
   Job job(kCoupled, 6);
   job.publish({create("Z", {}), create("ice.2", {})});

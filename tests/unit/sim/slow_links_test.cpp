@@ -115,6 +115,8 @@ TEST(SlowLinks, AProcessThatNeverComesBackDoesNotWaitForTheRestOfTheLog) {
   stage.run_for(13s);
   ASSERT_FALSE(stage.daemon(home).status().good_standing);
   EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(home + 1)));
+  const Directory& directory = stage.daemon((home + 1) % 3).node().directory();
+  EXPECT_EQ(directory.processes().departure(ProcessId(home + 1)), Cause::kMissing);
 }
 
 TEST(SlowLinks, AHoldKeepsASleeperWhoseDaemonHasYetToFetchIt) {

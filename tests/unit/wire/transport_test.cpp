@@ -46,8 +46,9 @@ struct Station : Transport::Receiver {
 // A connection that says only what it is given, and notes when it is closed.
 class Stranger : Stream {
  public:
-  Stranger(uv_loop_t* loop, Address to, std::string words) : words_(std::move(words)) {
-    EXPECT_EQ(connect(loop, to, to), 0);
+  Stranger(uv_loop_t* loop, Address to, std::string words, std::optional<Address> from = {})
+      : words_(std::move(words)) {
+    EXPECT_EQ(connect(loop, from.value_or(to), to), 0);
   }
   bool connected = false;
   bool hung_up = false;
@@ -288,6 +289,18 @@ TEST_F(Transports, SilentConnectionsMakeRoomForADaemon) {
   deliver(a_, b_, "let me in");
   run_until([&] { return silent.hung_up; });
   EXPECT_THAT(a_.lost, IsEmpty());
+}
+
+TEST_F(Transports, AFloodFromOneHostTakesNoOtherHostsPlace) {
+  TransportLimits limits = patient();
+  limits.strangers = 2;
+  start(b_, limits);
+  const Stranger slow(loop_.get(), b_.address, "p", a_.address);
+  run_until([&] { return slow.connected; });
+  const Stranger first(loop_.get(), b_.address, "p");
+  const Stranger second(loop_.get(), b_.address, "p");
+  run_until([&] { return slow.hung_up || first.hung_up || second.hung_up; });
+  EXPECT_FALSE(slow.hung_up);
 }
 
 TEST_F(Transports, ASilentConnectionHasADeadline) {

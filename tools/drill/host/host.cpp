@@ -174,7 +174,8 @@ void Host::audit(Actor& actor, uint32_t set, uint64_t version) {
     const uint64_t newest = pset_view_version(actor.held()->view.get(), stage_.name_of(set));
     if (version > newest) continue;
     const uint64_t row = first_in_row(newest);
-    const uint64_t next = version + 1 + (version < row ? version : newest - row + 1) * audited / kMostAudited;
+    const uint64_t next =
+        version + 1 + (version < row ? version : newest - row + 1) * audited / kMostAudited;
     return errands_.fetch(actor, Op::kAudit, set, version, [=, this, &actor](const Call& call) {
       audit(actor, set, call.ok() ? next : std::max(next, row));
     });
