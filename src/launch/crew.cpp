@@ -158,6 +158,7 @@ void Crew::serve(Time now) {
   Ranks& ranks = present_->ranks;
   WireUp& wire_up = present_->wire_up;
   for (const Ranks::Ended& ended : ranks.collect(now)) report(ended, now);
+  if (const auto why = ranks.take_trouble()) events_.emplace_back(Unfit{*why});
   if (const auto why = present_->input ? present_->input->take_failure() : std::nullopt) {
     output_.say(*why);
     events_.emplace_back(RankFailed{Ending::Kind::kNoInput, 0});
@@ -289,9 +290,7 @@ void Crew::start_next_rank(Time now) {
   if (position == 0) part.started = part.looked = now;
   const Result<> started = start_rank(position);
   part.starting = started && position + 1 < part.world.local.size();
-  if (started) return;
-  output_.say(started.error().message);
-  events_.emplace_back(RankExited{part.world.local[position].rank, kNotFound});
+  if (!started) events_.emplace_back(Unfit{started.error().message});
 }
 
 Result<> Crew::start_rank(size_t position) {

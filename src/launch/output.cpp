@@ -115,6 +115,16 @@ bool Output::update(std::vector<Channel>& channels) {
   return !channels.empty();
 }
 
+bool Output::is_drained() {
+  const std::lock_guard lock(mutex_);
+  return added_.empty() && !idle_on_.empty() && poll(idle_on_.data(), idle_on_.size(), 0) == 0;
+}
+
+void Output::set_idle_on(const std::vector<pollfd>& watched) {
+  const std::lock_guard lock(mutex_);
+  idle_on_ = watched;
+}
+
 void Output::run() {
   sigset_t all;
   sigfillset(&all);
@@ -129,7 +139,9 @@ void Output::run() {
     const Time idle_since = current_time();
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(patience);
     const bool finishing = finishing_;
+    if (patience == kIdle) set_idle_on(watched);
     poll(watched.data(), watched.size(), finishing ? 0 : static_cast<int>(wait.count()));
+    set_idle_on({});
     const Time last_polled = std::exchange(polled, current_time());
     patience = kIdle;
     for (size_t position = 0; position < watched.size(); ++position) {

@@ -2,6 +2,8 @@
 // holds up only those who print, and never a repair.
 #pragma once
 
+#include <poll.h>
+
 #include <array>
 #include <atomic>
 #include <memory>
@@ -46,6 +48,8 @@ class Output {
   void note_loss(std::string_view why);
   // It is writing, and so those who print may have to wait for its reader.
   [[nodiscard]] bool is_busy() const { return busy_; }
+  // All that has been printed so far has been written, or is in loss().
+  [[nodiscard]] bool is_drained();
   // Of all that has been printed so far, but for the launcher's own lines.
   [[nodiscard]] uint64_t bytes_read() const { return bytes_read_; }
 
@@ -76,6 +80,7 @@ class Output {
                                        const std::string& label);
   [[nodiscard]] bool update(std::vector<Channel>& channels);
   void run();
+  void set_idle_on(const std::vector<pollfd>& watched);
   bool take_in(Channel& channel);
   void pass_on(Channel& channel, size_t count);
   [[nodiscard]] bool take_turn(int target);
@@ -92,7 +97,8 @@ class Output {
   std::atomic<bool> finishing_ = false;
   Descriptor own_errors_;
   std::mutex mutex_;
-  std::vector<Channel> added_;  // for the thread to take up
+  std::vector<Channel> added_;   // for the thread to take up
+  std::vector<pollfd> idle_on_;  // while the thread holds nothing, and only waits for these
   std::thread thread_;
 };
 

@@ -65,7 +65,9 @@ std::optional<CpuMask> cpus_of(const Command& command) {
 }
 
 tl::unexpected<Error> cannot_run(const std::string& program, int error) {
-  return fail(error == ENOENT || error == EACCES ? PSET_BAD_ARGUMENT : PSET_SYSTEM_ERROR,
+  constexpr std::array kOfTheCommand{ENOENT, EACCES,  EPERM,  ENOEXEC, E2BIG,       ETXTBSY,
+                                     ELOOP,  ENOTDIR, EISDIR, ELIBBAD, ENAMETOOLONG};
+  return fail(std::ranges::count(kOfTheCommand, error) > 0 ? PSET_BAD_ARGUMENT : PSET_SYSTEM_ERROR,
               "cannot run {}: {}", program, std::strerror(error));
 }
 

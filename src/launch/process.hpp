@@ -62,7 +62,8 @@ struct Command {
   std::function<bool()> before_exec;
 };
 
-// The child leads a session of its own, so that a terminal's signals reach only us.
+// The child leads a session of its own, so that a terminal's signals reach only us. It fails with
+// PSET_BAD_ARGUMENT if the command is at fault, and not this machine.
 [[nodiscard]] Result<pid_t> spawn(const Command& command);
 
 // Lets this process open as many files as it may. Its children still get the user's limit.

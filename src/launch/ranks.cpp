@@ -336,6 +336,11 @@ void Ranks::note_start(const RankStarted& started) {
     if (rank.pid != 0) kill(-rank.pid, missed);
   }
   if (rank.pid != 0 || killing_) return;
+  if (!started.is_commands_fault) {
+    trouble_ = started.error;
+    rank.program.cut_short(true);
+    return;
+  }
   if (std::exchange(last_error_, started.error) != started.error) output_.say(started.error);
   rank.program.note_first_end({.status = kNotFound}, current_time());
 }

@@ -37,6 +37,8 @@ class Ranks {
   // So many are, that no more can be ordered yet.
   [[nodiscard]] bool is_starting() const;
   [[nodiscard]] size_t size() const { return started_; }
+  // Why this node could not start a rank, through no fault of its command.
+  [[nodiscard]] std::optional<std::string> take_trouble() { return std::exchange(trouble_, {}); }
   // A warning is owed to each rank, also to those that have yet to start. SIGSTOP, SIGCONT and
   // SIGKILL go to all that ranks have started, and any other to all that has not detached.
   void signal(int signal);
@@ -130,7 +132,8 @@ class Ranks {
   bool has_advised_ = false;    // to give --trust-wrapper
   bool lacks_library_ = false;  // some command has run without the preloaded one
   std::string last_error_;      // with which a rank could not start
-  std::set<pid_t> strays_;      // the sessions in which a lost warden may have left something
+  std::optional<std::string> trouble_;
+  std::set<pid_t> strays_;  // the sessions in which a lost warden may have left something
   Time collected_;
   Time heard_;       // all reports until then
   Duration turn_{};  // between the last two calls of collect()

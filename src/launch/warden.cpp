@@ -149,7 +149,9 @@ class Warden {
           return start(order);
         });
     files_.clear();
-    tell(started ? *started : RankStarted{.error = started.error().message});
+    tell(started ? *started
+                 : RankStarted{.error = started.error().message,
+                               .is_commands_fault = started.error().status == PSET_BAD_ARGUMENT});
   }
 
   [[nodiscard]] Result<RankStarted> start(const Order& order) {

@@ -24,7 +24,8 @@ struct RankStarted {
   int32_t pid = 0;  // 0 if it could not be
   bool has_static_mpi = false;
   std::string error;
-  PSET_FIELDS(pid, has_static_mpi, error)
+  bool is_commands_fault = false;  // or else the node's
+  PSET_FIELDS(pid, has_static_mpi, error, is_commands_fault)
 };
 
 // Of a rank's first process or of an orphan, before it is reaped.

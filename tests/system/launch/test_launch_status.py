@@ -1,8 +1,11 @@
 """A launched job has one status, which is 0 only if it has finished and nothing was lost."""
 
+import os
+import resource
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import by_hand
 from harness import BIN, PATIENCE_S, eventually, stat_fields
@@ -130,3 +133,44 @@ def test_the_report_counts_the_work_that_a_drain_undoes(start_world, shell_rank)
     summary = world.cluster.pset("report", "-o", page).stdout
     assert "0 faults" in summary and "work lost" in summary
     assert "after checkpoint 1" in page.read_text()
+
+
+def test_the_loss_of_a_node_that_has_finished_loses_nothing(start_world):
+    world = start_world("--nodes", 2, "--spare-nodes", 1, layout=TWO_RANKS, script="""
+        touch ran$PSET_WORLD_RANK
+        [ $PSET_WORLD_RANK = 1 ] || until [ -e stop ]; do sleep 0.01; done""")
+    eventually((world.cluster.folder / "ran1").exists)
+    eventually(lambda: world.cluster.status()["unreported"] in ("0", "0,2"))
+    world.lose_node(1)
+    world.finish()
+
+
+def test_the_loss_of_a_finished_node_with_unwritten_output_is_no_success(make_cluster):
+    cluster = make_cluster().up(3, TWO_RANKS)
+    launchers = [cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots=1",
+                                "sh", "-c", "seq 15000 >&2"], stdin=subprocess.DEVNULL, stderr=errors)
+                 for node, errors in enumerate([subprocess.DEVNULL, subprocess.PIPE])]
+    eventually(lambda: cluster.status()["ended"])
+    launchers[1].kill()
+    assert launchers[0].wait(PATIENCE_S) == 74
+
+
+def test_a_node_that_has_no_descriptors_to_start_ranks_leaves_the_job(start_world):
+    world = start_world("--nodes", 2, "--spare-nodes", 2, layout=TWO_RANKS)
+    world.ranks()
+    launcher = world.launcher_pid(2)
+
+    def warden():
+        family = [launcher]
+        for one in family:
+            family += map(int, Path(f"/proc/{one}/task/{one}/children").read_text().split())
+            if Path(f"/proc/{one}/comm").read_text() == "pset-warden\n":
+                return one
+    pid = eventually(warden)
+    used = set(map(int, os.listdir(f"/proc/{pid}/fd")))
+    # They are enough to take the order, and not to carry it out.
+    limit = sorted(set(range(999)) - used)[5]
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limit))
+    os.kill(world.launcher_pid(1), signal.SIGKILL)
+    eventually(lambda: "this node leaves the job" in world.errors.read_text() or world.run.poll())
+    world.finish()
