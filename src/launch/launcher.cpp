@@ -54,6 +54,11 @@ class Launcher {
     }
     if (const Result<> opened = membership_->open(); !opened) return tl::unexpected(opened.error());
     while (true) {
+      // Our arrival stands if this node is lost, and the job must then not wait for its report.
+      if (has_finished_ && output_.is_drained()) {
+        has_finished_ = false;
+        supervision_.set_stake(Stake::kNone);
+      }
       report_loss(output_, supervision_);
       supervision_.serve(current_time());
       membership_->serve(current_time());
@@ -175,6 +180,8 @@ class Launcher {
     std::visit(
         Overloaded{
             [&](const StartRanks& start) {
+              has_finished_ = false;
+              if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
               watch_over(machine_.world());
               gate_.begin(machine_.world(), start, current_time());
               crew_.start(machine_.world(), membership_->world_file(), start.last_status);
@@ -184,6 +191,7 @@ class Launcher {
             [&](KillRanks) { crew_.kill(current_time(), membership_->spare_leavers()); },
             [&](const Arrive& arrive) {
               gate_.cancel();
+              has_finished_ = arrive.ending.kind == Ending::Kind::kFinished && !plan_.in_place;
               membership_->arrive(arrive.ending);
             },
             [&](Confirm) { membership_->confirm(); },
@@ -244,7 +252,8 @@ class Launcher {
   std::unique_ptr<Membership> membership_;
   std::optional<int> ended_with_;
   std::optional<Quit> quit_;
-  bool suspending_ = false;  // once the machine has stopped the ranks
+  bool has_finished_ = false;  // its ranks have, and their output may be on its way
+  bool suspending_ = false;    // once the machine has stopped the ranks
 };
 
 // A fence has one part for each node.

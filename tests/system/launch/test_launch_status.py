@@ -1,5 +1,6 @@
 """A launched job has one status, which is 0 only if it has finished and nothing was lost."""
 
+import fcntl
 import os
 import resource
 import signal
@@ -8,6 +9,7 @@ import sys
 from pathlib import Path
 
 import by_hand
+import pytest
 from harness import BIN, PATIENCE_S, eventually, stat_fields
 
 TWO_RANKS = '[[set]]\nname = "coupled"\nranks = "0-1"\n'
@@ -140,24 +142,28 @@ def test_the_loss_of_a_node_that_has_finished_loses_nothing(start_world):
         touch ran$PSET_WORLD_RANK
         [ $PSET_WORLD_RANK = 1 ] || until [ -e stop ]; do sleep 0.01; done""")
     eventually((world.cluster.folder / "ran1").exists)
-    eventually(lambda: world.cluster.status()["unreported"] in ("0", "0,2"))
+    with pytest.raises(subprocess.TimeoutExpired):  # no command shows that node 1 has reported
+        world.run.wait(3)
     world.lose_node(1)
     world.finish()
 
 
-def test_the_loss_of_a_finished_node_with_unwritten_output_is_no_success(make_cluster):
+def test_the_loss_of_a_finished_node_with_unwritten_output_is_no_success(make_cluster, request):
     cluster = make_cluster().up(3, TWO_RANKS)
+    unread, full = os.pipe()
+    request.addfinalizer(lambda: [os.close(unread), os.close(full)])
+    os.write(full, bytes(fcntl.fcntl(full, fcntl.F_GETPIPE_SZ)))
     launchers = [cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots=1",
-                                "sh", "-c", "seq 15000 >&2"], stdin=subprocess.DEVNULL, stderr=errors)
-                 for node, errors in enumerate([subprocess.DEVNULL, subprocess.PIPE])]
-    eventually(lambda: cluster.status()["ended"])
+                                "echo", "results"], stdin=subprocess.DEVNULL, stdout=output)
+                 for node, output in enumerate([subprocess.DEVNULL, full])]
+    eventually(lambda: cluster.status()["state"] == "ending")
     launchers[1].kill()
     assert launchers[0].wait(PATIENCE_S) == 74
 
 
 def test_a_node_that_has_no_descriptors_to_start_ranks_leaves_the_job(start_world):
-    world = start_world("--nodes", 2, "--spare-nodes", 2, layout=TWO_RANKS)
-    world.ranks()
+    world = start_world("--nodes", 2, "--spare-nodes", 1, layout=TWO_RANKS)
+    world.ranks(size=2)
     launcher = world.launcher_pid(2)
 
     def warden():
@@ -173,4 +179,4 @@ def test_a_node_that_has_no_descriptors_to_start_ranks_leaves_the_job(start_worl
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limit))
     os.kill(world.launcher_pid(1), signal.SIGKILL)
     eventually(lambda: "this node leaves the job" in world.errors.read_text() or world.run.poll())
-    world.finish()
+    assert world.run.poll() is None and "status 127" not in world.errors.read_text()
