@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, eventually
+from strictness import pytest_runtest_makereport  # noqa: F401
 
 
 @pytest.fixture

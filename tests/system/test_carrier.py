@@ -59,7 +59,8 @@ def flap(job, node, cable):
 @pytest.mark.parametrize("gateway", [
     pytest.param(False, id="neighbours"),
     pytest.param(True, id="gateway", marks=pytest.mark.xfail(
-        reason="now and then one of the daemon's packets leaves just as the carrier goes"))])
+        reason="now and then one of the daemon's packets leaves just as the carrier goes",
+        match="went silent. is contained", strict=False))])
 def test_flaps_of_a_small_jobs_coordinator_evict_nobody(make_cluster, request, gateway):
     if ran_in_own_network(request, "nft list tables && ip link add type veth"):
         return
@@ -84,7 +85,8 @@ def test_a_flap_just_as_a_firewall_begins_evicts_nobody(make_cluster, request):
     assert job.status(node)["state"] == "running"
 
 
-@pytest.mark.xfail(reason="the first flap uses up the standby link, and no other can open")
+@pytest.mark.xfail(reason="the first flap uses up the standby link, and no other can open",
+                   match="INCOMPLETE. is contained")
 def test_a_second_flap_behind_a_firewall_ends_with_the_carriers_return(make_cluster, request):
     if ran_in_own_network(request, "nft list tables && ip link add type veth"):
         return
@@ -113,7 +115,8 @@ def test_with_the_sysctl_a_flap_behind_a_new_firewall_costs_no_link(make_cluster
     assert_nobody_was_evicted(job, time.monotonic() - began)
 
 
-@pytest.mark.xfail(reason="Linux then carries nothing for a second, which looks like a dead node")
+@pytest.mark.xfail(reason="Linux then carries nothing for a second, which looks like a dead node",
+                   match="went silent. is contained")
 def test_a_flap_behind_a_gateway_that_another_program_writes_to_evicts_nobody(
         make_cluster, request):
     if ran_in_own_network(request, "ip link add type veth"):

@@ -6,14 +6,21 @@ import pytest
 from harness import BIN, PATIENCE_S
 
 SCRIPTS = BIN.parent / "test/test_sim"
+# For each, its cause and a part of its failure.
 FAULTS = {
-    "ACrashDuringInit": "no disk records a census, so theirs pass for emptied ones",
-    "ARestartGoesOn": "the readable majority must be among those that have synced",
-    "AJoinerThatDies": "its seat counts from when it is logged, and the dead node's still does",
-    "ATotalRestartUnder": "each wave needs every seat",
-    "AnUntetheredProcess": "without its tether, a dead process looks like a frozen one",
-    "RepliesLostBetween": "the coordinator hears nothing of it for the process timeout",
-    "HeavyLossInADeepTree": "now and then, no path carries a beat for a node timeout",
+    "ACrashDuringInit": ("no disk records a census, so theirs pass for emptied ones",
+                         "status.job == JobId"),
+    "ARestartGoesOn": ("the readable majority must be among those that have synced",
+                       "eventually.*in_touch"),
+    "AJoinerThatDies": ("its seat counts from when it is logged, and the dead node's still does",
+                        "of: stage.daemon.*in_touch"),
+    "ATotalRestartUnder": ("each wave needs every seat", "eventually.*good_standing"),
+    "AnUntetheredProcess": ("without its tether, a dead process looks like a frozen one",
+                            "Actual: { 1, 2, 3 }"),
+    "RepliesLostBetween": ("the coordinator hears nothing of it for the process timeout",
+                           "Actual: { 1, 0, 3 }"),
+    "HeavyLossInADeepTree": ("now and then, no path carries a beat for a node timeout",
+                             "is_ever_out_of_touch"),
 }
 
 pytestmark = pytest.mark.skipif(not SCRIPTS.exists(), reason="the unit tests are not built")
@@ -23,16 +30,18 @@ def check(program, name):
     done = subprocess.run([program, "--gtest_also_run_disabled_tests",
                            f"--gtest_filter=OpenFaults.DISABLED_{name}*"],
                           capture_output=True, text=True, timeout=PATIENCE_S)
-    assert done.returncode == 0, done.stdout
+    assert done.returncode == 0 and "[  PASSED  ] 1 test." in done.stdout, done.stdout
 
 
-@pytest.mark.parametrize("name", [pytest.param(name, marks=pytest.mark.xfail(reason=reason))
-                                  for name, reason in FAULTS.items()])
+@pytest.mark.parametrize("name", [
+    pytest.param(name, marks=pytest.mark.xfail(reason=reason, match=match))
+    for name, (reason, match) in FAULTS.items()])
 def test_open_fault(name):
     check(SCRIPTS, name)
 
 
-@pytest.mark.xfail(reason="a beat's age is the sum of the clock's lead and its time on the way")
+@pytest.mark.xfail(reason="a beat's age is the sum of the clock's lead and its time on the way",
+                   match=r"Expected: \(estimate")
 def test_a_clocks_lead_is_told_from_late_beats():
     check(SCRIPTS.with_name("test_node"), "AClocksLead")
 
@@ -43,7 +52,8 @@ def play_hiccups(seed):
                     "lose the carrier"], check=True)
 
 
-@pytest.mark.xfail(reason="the lost pulls and a stall add up to the process timeout of 1 s")
+@pytest.mark.xfail(reason="the lost pulls and a stall add up to the process timeout of 1 s",
+                   match="false eviction")
 def test_lost_pulls_of_its_admission_do_not_evict_a_restarted_daemon():
     play_hiccups("45220890")
 

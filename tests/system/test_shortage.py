@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import resource
 import shutil
 import signal
@@ -109,10 +110,14 @@ def ran_in_own_network(request, setup):
         pytest.skip("it needs root, nft, TUN devices, and tc with htb and ifb")
     inside = f'ip link set lo up mtu 1500 gso_max_segs 1 && {setup} && exec "$@"'
     done = subprocess.run(["unshare", "-n", "sh", "-c", inside, "sh", sys.executable,
-                           "-m", "pytest", "-q", "--runxfail",
+                           "-m", "pytest", "-q", "-rs", "--runxfail",
                            f"{request.path}::{request.node.name}"],
-                          env=os.environ | {"PSET_TEST_OWN_NETWORK": "1"})
+                          env=os.environ | {"PSET_TEST_OWN_NETWORK": "1"},
+                          stdout=subprocess.PIPE, text=True)
+    print(done.stdout)
     assert done.returncode == 0
+    if skipped := re.search(r"^SKIPPED \S+ \S+ (.*)", done.stdout, re.MULTILINE):
+        pytest.skip(skipped[1])
     return True
 
 
@@ -228,7 +233,8 @@ def check_catches_up(make_cluster, rate, churn, pauses, restarts=0):
     assert job.status(slow)["commit"] + 10 > job.status(first)["commit"]
 
 
-COME_TWICE = pytest.mark.xfail(reason="entries come twice, from the parent's queue and by pulls")
+COME_TWICE = pytest.mark.xfail(reason="entries come twice, from the parent's queue and by pulls",
+                               match=r"assert \(\d+ \+ 10\) >", strict=False)
 
 
 @pytest.mark.parametrize("mbit", [20, pytest.param(10, marks=COME_TWICE),
@@ -239,7 +245,8 @@ def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request, mbit
     check_catches_up(make_cluster, f"rate {mbit}mbit burst 32k", (600, 0.125), [3])
 
 
-@pytest.mark.xfail(reason="repeated pulls, observers' waves and pings fill the link")
+@pytest.mark.xfail(reason="repeated pulls, observers' waves and pings fill the link",
+                   match=r"assert \(\d+ \+ 10\) >", strict=False)
 def test_a_daemon_catches_up_after_short_pauses_on_a_very_slow_link(make_cluster, request):
     if ran_in_own_network(request, OWN_QUEUE):
         return
@@ -277,7 +284,8 @@ def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_clu
         check_dead_process_goes(make_cluster, survivors=0)
 
 
-@pytest.mark.xfail(reason="a daemon to which something is always arriving never counts as stuck")
+@pytest.mark.xfail(reason="a daemon to which something is always arriving never counts as stuck",
+                   match="assert 2 == 1", strict=False)
 def test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags(make_cluster, request):
     if not ran_in_own_network(request, OWN_QUEUE):
         check_dead_process_goes(make_cluster, survivors=1)
