@@ -92,6 +92,7 @@ Result<> Disk::make_socket(std::string_view name, const OnSocket& on_socket) {
 
 void Disk::start(Write write) {
   PSET_ASSERT(!waiting_);
+  if (better_log_) return;
   waiting_ = std::move(write);
   if (!busy_) run_chore();
 }
@@ -200,6 +201,8 @@ void Disk::report(const LogKeeper::Settlement& settled, bool wrote) {
   if (!settled.note.empty()) logger_.say(settled.note);
   failed_ = settled.failure.has_value();
   if (settled.failure) {
+    if (settled.failure->status == kBetterLog && inspect_at_ != kNever)
+      better_log_ = settled.failure;
     waiting_.reset();
     owner_.on_disk_failed(*settled.failure, settled.lost);
   } else if (wrote) {

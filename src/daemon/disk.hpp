@@ -59,6 +59,8 @@ class Disk {
   void tick(Time now);
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] bool busy() const { return busy_; }
+  // The failure with kBetterLog, if one came before halt(). No write is begun after it.
+  [[nodiscard]] const std::optional<Error>& better_log() const { return better_log_; }
   // Call it whenever the loop has stopped, and then run the loop again. On a memory file system a
   // chore stops the loop and is done here, since waking a thread would cost far more.
   void do_quick_chore();
@@ -94,6 +96,7 @@ class Disk {
   std::function<Result<>()> quick_chore_;
   std::map<std::string, OnSocket> on_sockets_;
   std::optional<Write> waiting_;  // for an inspection to end
+  std::optional<Error> better_log_;
   std::optional<EndNote> end_;
   bool end_is_due_ = false;
   Time inspect_at_{};

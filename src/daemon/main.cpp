@@ -104,7 +104,8 @@ Result<> serve_once(const std::shared_ptr<const DaemonOptions>& shared, bool sup
 int serve(DaemonOptions given) {
   const auto options = std::make_shared<const DaemonOptions>(std::move(given));
   Result<> outcome = serve_once(options, false);
-  while (!outcome && outcome.error().status == PSET_SUPERSEDED) outcome = serve_once(options, true);
+  while (!outcome && asks_for_restart(outcome.error()))
+    outcome = serve_once(options, outcome.error().status == PSET_SUPERSEDED);
   return report(outcome);
 }
 

@@ -18,6 +18,11 @@
 
 namespace pset {
 
+// Whether a daemon that has stopped for this reason should start again.
+[[nodiscard]] inline bool asks_for_restart(const Error& verdict) {
+  return verdict.status == PSET_SUPERSEDED || verdict.status == kBetterLog;
+}
+
 class NodeRunner final : private Transport::Receiver, private Disk::Owner {
  public:
   // The logger and the counters must outlive it.
@@ -40,8 +45,10 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   [[nodiscard]] std::vector<Memory> hot_memory() const;
 
   // Why the node wants the daemon to exit, if it does. With PSET_SUPERSEDED it should put its log
-  // away, and start again.
-  [[nodiscard]] const std::optional<Error>& verdict() const { return verdict_; }
+  // away, and start again. With kBetterLog it should only start again.
+  [[nodiscard]] const std::optional<Error>& verdict() const {
+    return verdict_ ? verdict_ : disk_->better_log();
+  }
   [[nodiscard]] bool is_superseded() const {
     return verdict_ && verdict_->status == PSET_SUPERSEDED;
   }

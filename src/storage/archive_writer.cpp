@@ -44,7 +44,10 @@ Result<> ArchiveWriter::rewind() {
 }
 
 Result<> ArchiveWriter::append(const Stretch& stretch) {
-  PSET_ASSERT(stretch.after == written_.index);
+  if (stretch.after != written_.index) {
+    return fail(PSET_SYSTEM_ERROR, "the new part of {} must be written again from its start",
+                file_.path().string());
+  }
   std::string bytes;
   log_format::Block block;
   size_t block_bytes = 0;

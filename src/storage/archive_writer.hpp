@@ -23,7 +23,8 @@ class ArchiveWriter {
 
   // Goes back to the base with which it was opened.
   [[nodiscard]] Result<> rewind();
-  // The stretch must follow written(). After a failure, rewind.
+  // Fails unless the stretch follows written(), which a patch or a new open takes back to the base.
+  // After a failure, rewind.
   [[nodiscard]] Result<> append(const Stretch& stretch);
   // Each stretch takes the place of the block with those bounds. After a failure, rewind.
   [[nodiscard]] Result<> patch(const std::vector<Stretch>& patches);

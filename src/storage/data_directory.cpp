@@ -3,13 +3,17 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <linux/magic.h>
+#include <mntent.h>
 #include <pwd.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
 #include <array>
+#include <climits>
 #include <cstring>
+#include <memory>
 
 #include "base/files.hpp"
 #include "base/own_folder.hpp"
@@ -70,6 +74,27 @@ Result<Descriptor> open_directory(const std::filesystem::path& dir,
       });
 }
 
+// The mount points on the way to either path, each as often as something is mounted there.
+Result<std::multiset<std::filesystem::path>> mounts_above(const std::filesystem::path& dir,
+                                                          const std::filesystem::path& target) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent("/proc/self/mounts", "re"),
+                                                    ::endmntent);
+  if (!table) return fail_errno("open /proc/self/mounts");
+  std::error_code unknown;
+  const std::filesystem::path named = std::filesystem::absolute(dir, unknown).lexically_normal();
+  std::multiset<std::filesystem::path> points;
+  std::array<char, 2 * size_t{PATH_MAX}> text{};
+  for (mntent mount{}; ::getmntent_r(table.get(), &mount, text.data(), text.size()) != nullptr;) {
+    const std::filesystem::path point = mount.mnt_dir;
+    const auto is_above = [&](const std::filesystem::path& path) {
+      return std::ranges::mismatch(point, path).in1 == point.end();
+    };
+    if (is_above(named) || is_above(target)) points.insert(point);
+  }
+  if (std::ferror(table.get()) != 0) return fail_errno("read /proc/self/mounts");
+  return points;
+}
+
 // Of one length, so that it overwrites a copy's. The device's number can change with a boot.
 std::string inode_of(const std::filesystem::path& path) {
   return fmt::format("{:020}\n", std::get<1>(id_of(path).value_or(FileId())));
@@ -125,27 +150,52 @@ Result<> DirectoryLock::renew() {
   return {};
 }
 
+// What is written below a bare mount point is hidden once the file system is back.
+Result<> DirectoryLock::check_mounts() const {
+  return mounts_above(dir_, target_).and_then([&](const auto& mounts) -> Result<> {
+    for (const std::filesystem::path& point : mounts_) {
+      if (mounts.count(point) >= mounts_.count(point)) continue;
+      return fail(PSET_SYSTEM_ERROR, "the file system of {} is no longer mounted at {}",
+                  dir_.string(), point.string());
+    }
+    return {};
+  });
+}
+
+Result<> DirectoryLock::take_directory() {
+  if (Result<> mounted = check_mounts(); !mounted) return mounted;
+  Result<Descriptor> directory = open_directory(dir_, unsynced_);
+  // What a link on the way led to may have been removed.
+  if (!directory && !target_.empty() && open_directory(target_, unsynced_)) {
+    directory = open_directory(dir_, unsynced_);
+  }
+  if (!directory) return tl::unexpected(directory.error());
+  std::error_code unknown;
+  std::filesystem::path target = std::filesystem::canonical(dir_, unknown);
+  auto mounts = mounts_above(dir_, target);
+  if (!mounts) return tl::unexpected(mounts.error());
+  // An unmount may have come between the first check and the open.
+  Result<> locked = check_mounts().and_then([&] { return lock(*directory, dir_); });
+  if (!locked) return locked;
+  if (!directory_) {
+    directory_ = std::move(*directory);
+  } else if (::dup3(directory->get(), directory_.get(), O_CLOEXEC) < 0) {
+    return fail_errno("open " + dir_.string());
+  }
+  target_ = std::move(target);
+  mounts_ = *std::move(mounts);
+  return {};
+}
+
 Result<> DirectoryLock::take() {
   if (!leads_to(dir_, directory_)) {
-    Result<Descriptor> directory = open_directory(dir_, unsynced_);
-    // What a link on the way led to may have been removed.
-    if (!directory && !target_.empty() && open_directory(target_, unsynced_)) {
-      directory = open_directory(dir_, unsynced_);
-    }
-    if (!directory) return tl::unexpected(directory.error());
-    if (Result<> locked = lock(*directory, dir_); !locked) return locked;
-    if (!directory_) {
-      directory_ = std::move(*directory);
-    } else if (::dup3(directory->get(), directory_.get(), O_CLOEXEC) < 0) {
-      return fail_errno("open " + dir_.string());
-    }
-    std::error_code unknown;
-    target_ = std::filesystem::canonical(dir_, unknown);
+    if (Result<> taken = take_directory(); !taken) return taken;
   }
   const std::filesystem::path path = dir_ / kLockName;
   if (leads_to(path, file_)) return {};
   Descriptor file = open_in(directory_, kLockName, O_RDWR | O_CREAT);
   if (!file) return fail_errno("open " + path.string(), PSET_BAD_ARGUMENT);
+  file_ = Descriptor();  // it may be the same file, through an earlier mount
   return lock(file, dir_).map([&] { file_ = std::move(file); });
 }
 

@@ -40,7 +40,7 @@ class DirectoryLock {
   // Makes and locks whatever the path does not lead to yet, or any more: the directory (mode 0700)
   // and the lock file in it. Fails with PSET_CONFLICT if another process holds either, and with
   // PSET_BAD_ARGUMENT if another user owns the directory or can write to it, or can
-  // replace it.
+  // replace it. It makes nothing while a file system that led to the directory is unmounted.
   [[nodiscard]] Result<> take();
   // The same, and then syncs the names of all directories that have been made, which may hang.
   [[nodiscard]] Result<> renew();
@@ -48,8 +48,12 @@ class DirectoryLock {
   [[nodiscard]] const Descriptor& directory() const { return directory_; }
 
  private:
+  [[nodiscard]] Result<> check_mounts() const;
+  [[nodiscard]] Result<> take_directory();
+
   std::filesystem::path dir_;
-  std::filesystem::path target_;  // the same without links
+  std::filesystem::path target_;                 // the same without links
+  std::multiset<std::filesystem::path> mounts_;  // on the way to it, when it was locked
   std::set<std::filesystem::path> unsynced_;
   Descriptor directory_;  // this lock can't be deleted by itself, and /tmp's cleaner respects it
   Descriptor file_;       // this one reaches other hosts, on a shared file system

@@ -34,6 +34,7 @@ class DurableLog {
   [[nodiscard]] static Result<> set_aside(const std::filesystem::path& dir);
 
   [[nodiscard]] StoredLog& stored() { return *stored_; }
+  [[nodiscard]] const HeldFile& file() const { return file_; }
   [[nodiscard]] uint64_t synced_bytes() const { return stored_->end().offset; }
   // Empty, or what open() did about damage.
   [[nodiscard]] const std::string& repair_note() const { return repair_note_; }

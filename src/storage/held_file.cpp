@@ -163,13 +163,12 @@ void HeldFile::extend(std::string_view bytes) {
     mark_.ending = bytes.substr(bytes.size() - std::min(bytes.size(), kEndingBytes));
 }
 
-// An error may pass, and must not cost the file. But NFS says ESTALE of one that another host
-// deleted.
+// An error may pass, and must not cost the file.
 Result<std::string> HeldFile::read_ending(uint64_t length) const {
   std::string bytes(length, '\0');
   const ssize_t count = ::pread(file_.get(), bytes.data(), length, mark_.end - length);
-  if (count < 0 && errno != ESTALE) return fail_errno("read " + path_.string(), kUnreadableEnding);
-  bytes.resize(std::max<ssize_t>(count, 0));
+  if (count < 0) return fail_errno("read " + path_.string(), kUnreadableEnding);
+  bytes.resize(count);
   return bytes;
 }
 

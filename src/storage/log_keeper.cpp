@@ -19,7 +19,10 @@ Result<std::unique_ptr<LogKeeper>> LogKeeper::open(DurableLog::Options options,
   auto found = DurableLog::find(keeper->options_);
   if (!found && found.error().status != PSET_NOT_FOUND) return tl::unexpected(found.error());
   keeper->found_sound_ = found && (*found)->damage().empty() && (*found)->header();
-  if (found) keeper->unopened_ = std::move(*found);
+  if (found) {
+    keeper->succession_.note(**found);
+    keeper->unopened_ = std::move(*found);
+  }
   return keeper;
 }
 
@@ -76,15 +79,16 @@ void LogKeeper::prepare() {
 }
 
 void LogKeeper::begin() {
-  const Result<> opened = reopen().and_then([&] { return check_whole(); });
-  if (!opened) chore_.settlement.failure = opened.error();
+  end_chore(reopen().and_then([&] { return check_whole(); }));
 }
 
 void LogKeeper::write(const Write& write) {
   discarded_.clear();
   // A retry must not write to a file that has moved away, and may be another daemon's by now.
+  // Nor may a daemon that began empty write into a log that has been copied over its own.
+  const bool is_wary = failing_ || !state().readable;
   Result<> written =
-      (failing_ || chore_.fetch || chore_.spoiled ? examine() : Result<>())
+      (is_wary || chore_.fetch || chore_.spoiled ? examine() : Result<>())
           .and_then(
               [&] { return log_ ? settle_doubt().and_then([&] { return mend(); }) : reopen(); })
           .and_then([&] { return check_whole(); })
@@ -95,7 +99,7 @@ void LogKeeper::write(const Write& write) {
   refused_endings_ = refused ? refused_endings_ + 1 : 0;
   if (refused_endings_ == kRefusalsOfABadSector) written = lose(written.error().message);
   chore_.wrote = written.has_value();
-  if (!written) chore_.settlement.failure = written.error();
+  end_chore(written);
 }
 
 Result<> LogKeeper::mend() {
@@ -144,17 +148,18 @@ Result<> LogKeeper::rebase(DurableLog& log, const Write& write) {
                 options_.dir.string());
   }
   chore_.unread.reset();  // it is of the log that this one replaces
+  has_pardoned_ = false;
   return secure(**fresh).map([&] { chore_.opened = *std::move(fresh); });
 }
 
 void LogKeeper::inspect() {
   discarded_.clear();
-  const Result<> sound = examine().and_then([&] { return check_whole(); });
-  if (!sound) chore_.settlement.failure = sound.error();
+  end_chore(examine().and_then([&] { return check_whole(); }));
 }
 
 Result<> LogKeeper::examine() {
-  Result<> sound = chore_.spoiled ? lose(*chore_.spoiled) : Result<>();
+  Result<> sound = chore_.spoiled ? confirm_damage(*chore_.spoiled) : Result<>();
+  if (sound && loss_ == Loss::kChanged) sound = clear_way({});
   if (sound && log_) sound = secure(*log_);
   if (sound && chore_.fetch && !doubted_) {
     sound = fetch(*chore_.fetch).map([&] {
@@ -166,7 +171,9 @@ Result<> LogKeeper::examine() {
 
 Result<> LogKeeper::fetch(const Miss& miss) {
   const Result<std::string> bytes = miss.file->read_afresh(miss.range);
-  if (bytes) return bytes->size() == miss.range.length ? Result<>() : lose("it was cut short");
+  if (bytes)
+    return bytes->size() == miss.range.length ? Result<>()
+                                              : lose("it was cut short", Loss::kChanged);
   if (log_) doubted_ = miss;
   return tl::unexpected(bytes.error());
 }
@@ -208,13 +215,15 @@ void LogKeeper::scrub() {
 
 Result<> LogKeeper::reopen() {
   if (Result<> claimed = claim_(); !claimed) return claimed;
-  if (must_set_aside_) {
+  if (loss_) {
     if (Result<> moved = DurableLog::set_aside(options_.dir); !moved) return moved;
-    must_set_aside_ = false;
+    loss_.reset();
   }
   return DurableLog::open(options_, found_sound_ ? unopened_.get() : nullptr)
+      .or_else([&](const Error&) { chore_.stranded = true; })
       .and_then([&](std::unique_ptr<DurableLog> log) {
-        if (!is_same_log(unopened_.get(), log->stored())) return lose("it was replaced");
+        if (!is_same_log(unopened_.get(), log->stored()))
+          return lose("it was replaced", Loss::kChanged);
         return secure(*log).map([&] {
           chore_.opened = std::move(log);
           check_archive(chore_.opened->stored());
@@ -228,22 +237,116 @@ void LogKeeper::check_archive(StoredLog& log) {
   if (found.unreadable != nullptr) chore_.unread = {found.unreadable, found.range};
 }
 
+// ---- The open files, and those at the path ----
+
 Result<> LogKeeper::secure(DurableLog& log) {
   const Result<bool> intact = log.is_intact();
+  chore_.stranded = !intact;
   if (!intact) return tl::unexpected(intact.error());
-  if (!*intact) return lose("it was cut short or overwritten");
+  if (!*intact) return lose("it was cut short or overwritten", Loss::kChanged);
   if (log.is_in_place()) return {};
+  return clear_way(log.stored().state()).and_then([&] { return put_back(log); });
+}
+
+Result<> LogKeeper::put_back(DurableLog& log) {
+  const Result<FileWindow> left = FileWindow::open(log.file().descriptor());
+  chore_.stranded = true;
+  if (!left) return tl::unexpected(left.error());
   // In a log that this chore has opened, they may be patched by now.
-  const auto holes = &log == log_.get() ? chore_.holes : std::vector<Index>();
-  return claim_().and_then([&] { return log.put_back(holes); }).map([&] {
+  const Result<> copied = log.put_back(&log == log_.get() ? chore_.holes : std::vector<Index>());
+  // The old disk may be dead, which must not keep the daemon from a new one.
+  const Result<> retired = retire(left->descriptor(), log);
+  return copied.map([&] {
+    chore_.stranded = false;
     chore_.settlement.note = fmt::format(
-        "the log in {} was removed, renamed or replaced; put it back from the open file",
-        options_.dir.string());
+        "the log in {} was removed, renamed or replaced; put it back from the open file{}",
+        options_.dir.string(),
+        retired ? "" : "; start no daemon on the old one: " + retired.error().message);
   });
 }
 
-Result<> LogKeeper::lose(std::string_view cause) {
-  chore_.settlement.lost = must_set_aside_ = true;
+// The log that a start would go on with; null if there is none.
+Result<std::unique_ptr<StoredLog>> LogKeeper::look() {
+  return claim_().and_then([&]() -> Result<std::unique_ptr<StoredLog>> {
+    auto found = DurableLog::find(options_);
+    if (found || found.error().status == PSET_SYSTEM_ERROR) return found;
+    return nullptr;
+  });
+}
+
+// Half a copy looks like an old log, so two looks must agree.
+Result<> LogKeeper::yield_to(const StoredLog* found, const Recovered& held) {
+  if (found == nullptr || !succession_.prefers(*found, held)) return {};
+  const bool is_still = std::exchange(better_end_, found->end().offset) == found->end().offset;
+  return fail(is_still ? kBetterLog : PSET_SYSTEM_ERROR,
+              "{} now holds a log of this job with {} entries, so the daemon starts again on that",
+              options_.dir.string(), found->state().last.value);
+}
+
+// Fails unless what is at the path may be displaced.
+Result<> LogKeeper::clear_way(const Recovered& held) {
+  return look().and_then([&](const auto& found) { return yield_to(found.get(), held); });
+}
+
+// False if it is not the log that the daemon holds.
+Result<bool> LogKeeper::go_on_in(const StoredLog* found) {
+  Result<bool> same = found != nullptr && log_ ? continues(*found, *log_) : false;
+  if (!same.value_or(false)) return same;
+  return yield_to(found, state())
+      .and_then([&] { return resume(options_, *found, *log_); })
+      .map([&](std::unique_ptr<DurableLog> log) {
+        chore_.opened = std::move(log);
+        check_archive(chore_.opened->stored());
+        chore_.settlement.note =
+            fmt::format("opened the log in {} again; nothing was lost", options_.dir.string());
+        return true;
+      });
+}
+
+bool LogKeeper::can_read_files() const {
+  const StoredLog& held = *stored();
+  return StoredLog::open_files(options_.dir, held.file().descriptor(), held.archive_descriptor())
+      .has_value();
+}
+
+// Descriptors die with their mount, and on NFS with their file. Only the path tells which it was.
+Result<> LogKeeper::turn_to_path() {
+  const unsigned strandings = std::exchange(strandings_, 0) + 1;
+  const auto found = look();
+  const Result<bool> resumed = found.and_then([&](const auto& log) { return go_on_in(log.get()); });
+  if (!resumed) return tl::unexpected(resumed.error());
+  if (*resumed || can_read_files()) return {};
+  return yield_to(found->get(), {}).and_then([&]() -> Result<> {
+    strandings_ = strandings;
+    if (strandings_ < kRefusalsOfABadSector) return {};
+    return lose("it has gone from there, and the open file can't be read", Loss::kChanged);
+  });
+}
+
+// A read may have gone wrong, and not the file. Damage that shows twice is believed.
+Result<> LogKeeper::confirm_damage(std::string_view cause) {
+  const bool is_sound =
+      !std::exchange(has_pardoned_, true) &&
+      look().and_then([&](const auto& found) { return go_on_in(found.get()); }).value_or(false);
+  return is_sound ? fail(PSET_SYSTEM_ERROR, "{}", cause) : lose(cause);
+}
+
+// The chore fails even if the log has been opened again, so the node repeats what was under way.
+void LogKeeper::end_chore(const Result<>& outcome) {
+  Result<> turned;
+  if (chore_.stranded && !chore_.settlement.lost && !chore_.opened && stored() != nullptr) {
+    turned = turn_to_path();
+  } else if (log_) {
+    strandings_ = 0;
+  }
+  if (!outcome) chore_.settlement.failure = turned ? outcome.error() : turned.error();
+}
+
+Result<> LogKeeper::lose(std::string_view cause, Loss loss) {
+  chore_.settlement.lost = true;
+  loss_ = loss;
+  strandings_ = 0;
+  has_pardoned_ = false;
   return fail(PSET_SYSTEM_ERROR, "the log in {} must be filled anew: {}", options_.dir.string(),
               cause);
 }
@@ -261,6 +364,7 @@ LogKeeper::Settlement LogKeeper::settle() {
     discarded_.emplace_back(std::exchange(log_, std::move(chore.opened)));
     discarded_.emplace_back(std::move(unopened_));
     missed_.reset();
+    spoiled_.reset();
     if (!waits_) stop_waiting();
   }
   if (chore.unread && !chore.settlement.failure) missed_ = chore.unread;
@@ -275,6 +379,7 @@ LogKeeper::Settlement LogKeeper::settle() {
     spoiled_.reset();
     holes_ = {};
   }
+  if (log_) succession_.note(log_->stored());
   failing_ = chore.settlement.failure || (failing_ && !chore.wrote);
   return std::move(chore.settlement);
 }

@@ -1,6 +1,6 @@
 // Keeps DIR/log through faults of its disk. It opens on a full disk, tries again after a failed
 // write, puts a removed or renamed file back, patches the archive's damaged blocks, and begins anew
-// if the file's contents are lost.
+// if the file's contents are lost. succession.hpp says what it does about another log in its place.
 #pragma once
 
 #include <functional>
@@ -8,8 +8,12 @@
 #include "storage/durable_log.hpp"
 #include "storage/holes.hpp"
 #include "storage/scrubber.hpp"
+#include "storage/succession.hpp"
 
 namespace pset {
+
+// A chore's failure if the directory holds a log on which the daemon should start again.
+constexpr pset_status kBetterLog = PSET_NOT_YET;
 
 // One thread owns it. The *chores* block, and may run on another thread meanwhile: one at a time,
 // and each followed by the owner's call of settle().
@@ -69,6 +73,9 @@ class LogKeeper final : public LogReader {
     ByteRange range;
   };
 
+  // Files that were changed may be in the middle of a restore. Damaged ones may look sound.
+  enum class Loss : uint8_t { kChanged, kDamaged };
+
   LogKeeper(DurableLog::Options options, ClaimDirectory claim)
       : options_(std::move(options)), claim_(std::move(claim)) {}
 
@@ -84,9 +91,18 @@ class LogKeeper final : public LogReader {
   [[nodiscard]] Result<> rebase(DurableLog& log, const Write& write);
   void check_archive(StoredLog& log);
   [[nodiscard]] Result<> secure(DurableLog& log);
+  [[nodiscard]] Result<> put_back(DurableLog& log);
+  [[nodiscard]] Result<std::unique_ptr<StoredLog>> look();
+  [[nodiscard]] Result<> yield_to(const StoredLog* found, const Recovered& held);
+  [[nodiscard]] Result<> clear_way(const Recovered& held);
+  [[nodiscard]] Result<bool> go_on_in(const StoredLog* found);
+  [[nodiscard]] bool can_read_files() const;
+  [[nodiscard]] Result<> turn_to_path();
+  [[nodiscard]] Result<> confirm_damage(std::string_view cause);
+  void end_chore(const Result<>& outcome);
   [[nodiscard]] Result<> fetch(const Miss& miss);
   [[nodiscard]] Result<> settle_doubt();
-  [[nodiscard]] Result<> lose(std::string_view cause);
+  [[nodiscard]] Result<> lose(std::string_view cause, Loss loss = Loss::kDamaged);
 
   DurableLog::Options options_;
   ClaimDirectory claim_;
@@ -96,6 +112,7 @@ class LogKeeper final : public LogReader {
   std::unique_ptr<StoredLog> unopened_;  // what there is to read, until it can be written
   bool found_sound_ = false;             // unopened_ was, before the owner read from it
   bool waits_ = true;
+  Succession succession_;
 
   // ---- The owner's ----
   std::optional<Miss> missed_;
@@ -116,6 +133,7 @@ class LogKeeper final : public LogReader {
     std::optional<std::string> damage;
     std::optional<Miss> unread;  // by the scrub
     bool uncached = false;
+    bool stranded = false;  // the open files could not be checked, opened or put back
     bool wrote = false;
     bool appended = false;
     Settlement settlement;
@@ -126,7 +144,10 @@ class LogKeeper final : public LogReader {
   unsigned refusals_ = 0;         // since then, while the disk took writes
   unsigned refused_endings_ = 0;  // in a row, likewise
   bool failing_ = false;
-  bool must_set_aside_ = false;
+  unsigned strandings_ = 0;             // in a row, with no such log at the path
+  bool has_pardoned_ = false;           // damage that a second reading did not show
+  std::optional<uint64_t> better_end_;  // of a better log, at the last look
+  std::optional<Loss> loss_;            // until the files have been set aside
   // Closing a deleted file can block, so the next chore does it.
   std::vector<std::shared_ptr<void>> discarded_;
 };

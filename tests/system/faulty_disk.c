@@ -1,7 +1,8 @@
 /* Preloaded into psetd. The files in a directory DIR take no writes while DIR.full exists, and
  * their writes and syncs don't return while DIR.hung does. For standard error, wherever it is, only
  * DIR.stalled counts, and holds up its writes. While DIR.unsynced exists only syncs wait, and while
- * DIR.unread does, only reads of entries. While DIR.frozen does, no name there can be removed. */
+ * DIR.unread does, only reads of entries. While DIR.frozen does, no name there can be removed.
+ * While DIR.stale does, pread() gives ESTALE. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -38,6 +39,12 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   return has_room(descriptor) ? syscall(SYS_pwrite64, descriptor, bytes, size, offset) : -1;
+}
+
+ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
+  if (!has_fault(descriptor, "stale")) return syscall(SYS_pread64, descriptor, bytes, size, offset);
+  errno = ESTALE;
+  return -1;
 }
 
 ssize_t preadv2(int descriptor, const struct iovec* parts, int count, off_t offset, int flags) {

@@ -293,6 +293,56 @@ TEST_F(BadDisk, AnArchiveWhoseLastBytesCannotBeReadIsGivenUp) {
   }
 }
 
+class DeadMount : public BadDisk {
+ protected:
+  DeadMount() { compact(5); }
+
+  // Every read and write fails on the descriptors that the log and the archive have now.
+  void kill_descriptors() const {
+    for (const fs::directory_entry& link : fs::directory_iterator("/proc/self/fd")) {
+      const fs::path file = fs::read_symlink(link);
+      if (file != dir_ / "log" && file != dir_ / "archive") continue;
+      const Descriptor dead(::open(file.c_str(), O_PATH));
+      ::dup2(dead.get(), std::stoi(link.path().filename()));
+    }
+  }
+};
+
+TEST_F(DeadMount, TheSameLogIsOpenedAgainWithoutTheWriteThatFailed) {
+  may_sync = [&](int) {
+    if (found() == 22) kill_descriptors();
+    return true;
+  };
+  const LogKeeper::Settlement settled = append();
+  may_sync = [](int) { return true; };
+  EXPECT_TRUE(settled.failure && !settled.lost);
+  EXPECT_EQ(found(), 21);
+  EXPECT_FALSE(compact(10).failure);
+  EXPECT_EQ(found(), 22);
+  EXPECT_FALSE(fs::exists(dir_ / "log.damaged.1"));
+}
+
+TEST_F(DeadMount, AnOlderLogInItsPlaceIsFilledAnew) {
+  const std::string older = scratch_.read("node/log");
+  append();
+  kill_descriptors();
+  scratch_.write("node/log", older);
+  EXPECT_TRUE(append().failure);  // in its write, before any look at the path
+  int tries = 1;
+  while (tries < 100 && !append().lost) ++tries;
+  EXPECT_EQ(tries, 20);
+  EXPECT_FALSE(append().failure);
+  EXPECT_EQ(found(), 1);
+  EXPECT_EQ(scratch_.read("node/log.damaged.1"), older);
+}
+
+TEST_F(BadDisk, DamageThatASecondReadingDoesNotShowCostsNoLog) {
+  keeper_->spoil("its checksum is wrong");
+  EXPECT_FALSE(append().lost);
+  EXPECT_FALSE(append().failure);
+  EXPECT_EQ(found(), 21);
+}
+
 TEST_F(BadDisk, AScrubFindsAnyWrongByteInTheLog) {
   for (int more = 0; more < 40; ++more) append();  // for more than one scrub
   const std::string whole = scratch_.read("node/log");

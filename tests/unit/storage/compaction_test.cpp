@@ -334,6 +334,19 @@ TEST_F(Compacting, OneMendedBlockBringsNoVoteBackWhileAnotherIsBad) {
   EXPECT_EQ(found(), "200-202");
 }
 
+TEST_F(Compacting, AMendBetweenTwoStretchesMakesTheFetchBeginAgain) {
+  write(compacting(0, 20, 21));
+  ASSERT_FALSE(write(archiving(20, 30, 22)).failure);
+  flip_bit("archive", 100);
+  EXPECT_FALSE(keeper_->read_archive(Index()));
+  supply_patches();
+  const LogKeeper::Settlement settled = write(compacting(30, 40, 41));
+  EXPECT_TRUE(settled.failure && !settled.lost);
+  EXPECT_FALSE(write(archiving(20, 30, 22)).failure);
+  EXPECT_FALSE(write(compacting(30, 40, 41)).failure);
+  EXPECT_EQ(found(), "40-41");
+}
+
 TEST_F(Compacting, DamageToTheArchivesLastBytesCostsNoLog) {
   write(compacting(0, 20, 21));
   flip_bit("archive", fs::file_size(dir_ / "archive") - 1);

@@ -110,6 +110,47 @@ TEST_P(KeptLog, ALogThatIsOverwrittenOrCutIsLostAndBegunAnew) {
   }
 }
 
+TEST_P(KeptLog, ALogThatIsLeftBehindNoLongerPassesForCurrent) {
+  start();
+  write(1, {"a"});
+  fs::rename(dir_, scratch_.path() / "moved");
+  EXPECT_FALSE(write(2, {"b"}).failure);
+  const auto left = must(StoredLog::open_read_only(scratch_.path() / "moved"));
+  EXPECT_FALSE(left->state().readable);
+  EXPECT_EQ(left->damage(), "");
+  EXPECT_EQ(contents(*left), Batches{"a"});
+  EXPECT_TRUE(must(StoredLog::open_read_only(dir_))->state().readable);
+}
+
+TEST_P(KeptLog, ABlankLogDisplacesNoSoundOne) {
+  start();
+  write(1, {"a"});
+  const std::string sound = scratch_.read("node/log");
+  for (const bool in_place : {false, true}) {
+    fs::remove(dir_ / "log");
+    start();
+    if (!in_place) fs::remove(dir_ / "log");
+    scratch_.write("node/log", sound);
+    for (int look = 0; look < 2; ++look) EXPECT_TRUE(write(1, {"another run's"}).failure);
+    EXPECT_EQ(inspect().failure.value_or(Error()).status, kBetterLog);
+    EXPECT_EQ(scratch_.read("node/log"), sound);
+  }
+}
+
+TEST_P(KeptLog, ALostLogGivesWayOnlyToACopyWithAllThatWasConfirmed) {
+  start();
+  write(1, {"a"});
+  const std::string older = scratch_.read("node/log");
+  write(2, {"b"});
+  const std::string whole = scratch_.read("node/log");
+  scratch_.write("node/log", older);
+  EXPECT_TRUE(inspect().lost);
+  for (int look = 0; look < 3; ++look) EXPECT_FALSE(inspect().failure);
+  scratch_.write("node/log", whole);
+  inspect();
+  EXPECT_EQ(inspect().failure.value_or(Error()).status, kBetterLog);
+}
+
 TEST_P(KeptLog, AnEntryThatRotsCostsTheFileAndNotTheReader) {
   start();
   write(1, {"precious"});

@@ -1,0 +1,87 @@
+"""A job whose file system is unmounted, mounted late, or mounted over."""
+
+import os
+import subprocess
+
+import by_hand
+import pset
+import pytest
+from harness import PATIENCE_S, eventually
+
+
+class Disk:
+    """Holds the folders of all three nodes, as a shared file system does."""
+
+    def __init__(self, cluster):
+        self.folder, self.point = cluster.folder, cluster.folder / "mount"
+        self.point.mkdir(0o700)
+        self.job = by_hand.Job(cluster, [1, 2, 3], prefix="mount/n", PSET_JOB="tide")
+
+    def mount(self, name="store"):
+        (self.folder / name).mkdir(0o700, exist_ok=True)
+        return subprocess.run(["mount", "--bind", self.folder / name, self.point]).returncode == 0
+
+    def unmount(self):
+        return subprocess.run(["umount", "--lazy", "--quiet", self.point]).returncode == 0
+
+
+@pytest.fixture
+def disk(make_cluster):
+    made = Disk(make_cluster())
+    if os.geteuid() != 0 or not made.mount():
+        pytest.skip("it takes root, to mount")
+    yield made
+    made.job.kill(*made.job.daemons)
+    while made.unmount():
+        pass
+
+
+def create(job, name):
+    eventually(lambda: job.pset(1, "publish", "create", name, "none").returncode == 0
+               or job.pset(1, "get", name).returncode == 0)
+
+
+def all_have_said(job, words):
+    return all(words in job.messages(node) for node in job.nodes)
+
+
+def test_nothing_is_committed_below_a_bare_mount_point(disk):
+    job = disk.job.begin()
+    with pset.attach(job.dir(1), role=pset.Role.OBSERVER, timeout=PATIENCE_S) as observer:
+        assert disk.unmount()
+        with pytest.raises((pset.NoQuorum, pset.OutcomeUnknown, pset.TimedOut)):
+            observer.publish(pset.Change().create("ice", []), timeout=2)
+        eventually(lambda: all_have_said(job, "no longer mounted"))
+        assert not any(disk.point.iterdir())
+        assert disk.mount()
+        create(job, "land")
+
+
+def test_daemons_that_start_before_their_disk_go_on_with_its_logs(disk):
+    job = disk.job.begin()
+    create(job, "ice")
+    job.kill(*job.nodes)
+    assert disk.unmount()
+    for node in job.nodes:
+        job.start(node)
+    assert disk.mount()
+    eventually(lambda: job.pset(1, "get", "ice").returncode == 0
+               or any(disk.point.glob("*/log.damaged.*")))
+    assert not any(disk.point.glob("*/log.damaged.*"))
+    create(job, "land")
+
+
+def test_logs_that_a_mount_has_hidden_do_not_pass_for_current(disk):
+    job = disk.job.begin()
+    assert disk.mount("other")
+    eventually(lambda: all_have_said(job, "put it back"))
+    create(job, "ice")
+    job.kill(*job.nodes)
+    assert disk.unmount()
+    for node in job.nodes:
+        job.start(node)
+    with pytest.raises((pset.NoQuorum, pset.TimedOut)):
+        pset.attach(job.dir(1), rank=0, timeout=5).close()
+    assert job.status(1)["state"] == "no quorum"
+    assert disk.mount("other")
+    eventually(lambda: job.pset(1, "get", "ice").returncode == 0)
