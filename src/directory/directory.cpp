@@ -190,10 +190,10 @@ void Directory::apply_world(Index index, Duration time, const Change& change) {
     if (!set || set->members.size() == 0) continue;
     const ProcessId first = set->members.at(0);
     if (family_of(first) == launchers) {
-      world_ = {met.set, view_.all_meetings(met.set.name) - 1, time, true};
+      world_.begin(met.set, view_.all_meetings(met.set.name) - 1, time);
     } else if (const auto record = process(first);
                record && blocks_.runs(record->node, met.set.name)) {
-      world_ = {met.set, world_.in_place ? world_.restarts + 1 : 0, time, true};
+      world_.begin(met.set, world_.in_place ? world_.restarts + 1 : 0, time);
       world_.in_place = true;
     }
   }

@@ -277,7 +277,8 @@ struct RestartAsked {
 struct SignalAsked {
   int32_t signal = 0;
   std::string set;  // whose ranks get it
-  PSET_FIELDS(signal, set)
+  Runs ranks;       // those, as the world's, in rising order; the coordinator fills this in
+  PSET_FIELDS(signal, set, ranks)
 };
 
 // A word to all launchers of a world: see world_state.hpp. It fails with PSET_SUPERSEDED unless

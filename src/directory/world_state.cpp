@@ -12,6 +12,15 @@ std::optional<Keep> checkpoint_in(const Change& change) {
   return Keep{memory->world, memory->id.number};
 }
 
+void WorldState::begin(const SetName& next, uint64_t worlds_before, Duration time) {
+  *this = {.set = next,
+           .restarts = worlds_before,
+           .began_at = time,
+           .current = true,
+           .earlier_signal_count = signal_count,
+           .earlier_signals = std::move(signals)};
+}
+
 void WorldState::apply(Duration time, const Change& change) {
   const auto note_progress = [&](const ProgressSeen& seen) {
     // The two times may be of different coordinators' clocks.

@@ -21,13 +21,18 @@ struct WorldState {
   Bitmap inspected;
   bool restart_asked = false;
   uint64_t signal_count = 0;
-  std::vector<SignalAsked> signals;  // the last few of those
-  Duration paused{};                 // as in ProgressSeen
-  bool in_place = false;             // its ranks are linked to the MPI library
+  std::vector<SignalAsked> signals;   // the last few of those
+  Duration paused{};                  // as in ProgressSeen
+  bool in_place = false;              // its ranks are linked to the MPI library
+  uint64_t earlier_signal_count = 0;  // of the world before, for a launcher that looks late
+  std::vector<SignalAsked> earlier_signals;
 
+  // Another world has met.
+  void begin(const SetName& next, uint64_t worlds_before, Duration time);
   void apply(Duration time, const Change& change);
   PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
-              restart_asked, signal_count, signals, paused, in_place)
+              restart_asked, signal_count, signals, paused, in_place, earlier_signal_count,
+              earlier_signals)
 };
 
 // The checkpoint that the change commits, on disk or in memory.

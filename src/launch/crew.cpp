@@ -22,6 +22,12 @@ Duration time_to_dump_core(const Policy& policy) {
   return std::clamp<Duration>(policy.grace, std::chrono::seconds(1), Machine::kTimeToDie / 2);
 }
 
+std::optional<size_t> position_in(const World& world, uint32_t slot) {
+  const auto found = std::ranges::find(world.local, slot, &LocalRank::slot);
+  return found == world.local.end() ? std::nullopt
+                                    : std::optional<size_t>(found - world.local.begin());
+}
+
 }  // namespace
 
 Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource& input,
@@ -49,6 +55,7 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
   // What a spare has missed may have been for a world that ran elsewhere.
   if (std::exchange(next_world_, world.restarts + 1) != world.restarts) {
     std::erase_if(warnings_, [&](const auto& one) { return one.second < world.restarts; });
+    owed_.clear();
   }
   const Result<> started = take_kit().and_then([&](Kit kit) {
     return write_files(world, world_file, kit.folder)
@@ -81,6 +88,9 @@ Ranks Crew::make_ranks(Kit& kit, const World& world) {
                 return present_->wire_up.progress(position, afresh);
               });
   for (const auto& [warning, latest] : warnings_) ranks.signal(warning);
+  for (const SlotWarning& owed : owed_) {
+    if (const auto position = position_in(world, owed.slot)) ranks.warn(*position, owed.warning);
+  }
   return ranks;
 }
 
@@ -110,8 +120,13 @@ void Crew::signal(int signal, uint64_t latest) {
   }
 }
 
-void Crew::warn(size_t position, int warning) {
-  if (present_ && is_warning(warning)) present_->ranks.warn(position, warning);
+void Crew::warn(const WorldState& state) {
+  for (const SlotWarning& asked : asked_.take(state)) {
+    // In place, a slot's next process has another role.
+    if (!plan_.in_place) owed_.insert(asked);
+    if (const auto position = present_ ? position_in(present_->world, asked.slot) : std::nullopt)
+      present_->ranks.warn(*position, asked.warning);
+  }
 }
 
 pid_t Crew::program_of(size_t position) const {
@@ -174,6 +189,10 @@ void Crew::serve(Time now) {
   } else if (ranks.clear()) {
     wire_up.release_aborts(now, true);
     last_fence_ = wire_up.take_fence();
+    std::erase_if(owed_, [&](const SlotWarning& owed) {
+      const std::optional<size_t> position = position_in(present_->world, owed.slot);
+      return !position || ranks.has_given(*position, owed.warning);
+    });
     events_.emplace_back(RanksGone{have_ranks_run()});
     if (present_->spared.empty()) {
       litter_.push_back(present_->folder);

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "launch/asked_warnings.hpp"
 #include "launch/input.hpp"
 #include "launch/keeper.hpp"
 #include "launch/leavers.hpp"
@@ -28,8 +29,10 @@ class Crew {
   void run_until(Time until);
   // `latest` is the number of the world that is running or is to come, wherever that is.
   void signal(int signal, uint64_t latest);
-  // For one of the present ranks. Call it just after serve().
-  void warn(size_t position, int warning);
+  // From now on, warn() heeds what is asked of that world.
+  void expect_warnings(const World& world) { asked_.begin(world); }
+  // Passes on what `pset signal` has asked. Call it just after serve().
+  void warn(const WorldState& state);
   // As Ranks::program_of().
   [[nodiscard]] pid_t program_of(size_t position) const;
   // Those that `spared` names, by position, go to the Leavers.
@@ -103,6 +106,8 @@ class Crew {
   std::vector<std::filesystem::path> litter_;
   std::map<int, uint64_t> warnings_;  // since our last world began; for which world each was
   uint64_t next_world_ = 0;           // the number after that of our last
+  AskedWarnings asked_;
+  std::set<SlotWarning> owed_;  // of those, the ones that may not have been given
   Time leased_until_;
   std::string pmix_library_;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server

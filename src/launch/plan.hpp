@@ -63,6 +63,7 @@ struct Plan {
   // For a static MPI to call us; 0 for no limit.
   Duration init_limit = std::chrono::minutes(5);
   Duration linger = kDefaultLinger;
+  bool is_wrapped = false;    // the user has said that an MPI program will come
   bool warn_wrapper = false;  // and not the program
   bool trust_wrapper = false;
   // For a daemon that has gone to come back.

@@ -133,7 +133,7 @@ void Ranks::give_warnings(Rank& rank) {
   const auto catch_up = [this] { hear_reports(); };
   if (!plan_.warn_wrapper && (rank.program.runs() || rank.program.has_called_init())) {
     rank.warnings.give(rank.program.processes(), false, catch_up);
-  } else if (rank.pid != 0) {
+  } else if (rank.pid != 0 && (plan_.warn_wrapper || !plan_.is_wrapped)) {
     rank.warnings.give({rank.pid}, true, catch_up);
   }
 }

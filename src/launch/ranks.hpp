@@ -50,6 +50,9 @@ class Ranks {
   void run_until(Time until);
   // Whether any rank has had that warning since it was last owed.
   [[nodiscard]] bool has_given(int warning) const;
+  [[nodiscard]] bool has_given(size_t position, int warning) const {
+    return ranks_[position].warnings.has_given(warning);
+  }
   // Spares only a program that is dying already, and may be dumping its core.
   void kill_living(Time now);
   // Before that. The rank and all that it has started are then left alone, and clear() does not

@@ -1,7 +1,5 @@
 #include "launch/watchdog.hpp"
 
-#include <span>
-
 #include "launch/submit.hpp"
 
 namespace pset::launch {
@@ -17,14 +15,15 @@ Watchdog::Watchdog(const Plan& plan, const World& world, ProgressSigns& signs, C
       clock_(plan.watch.progress_limit, world.node_of(world.local[0].rank), nodes_),
       counted_(now) {
   signs_.begin(world);
+  crew_.expect_warnings(world);
 }
 
 std::vector<RankFailed> Watchdog::serve(Time now, const SupervisorLink& daemon, bool held_up) {
   const WorldState& state = daemon.notice().world;
+  crew_.warn(state);
   if (state.set != world_.set || !state.current) hooks_.clear();
   if (over_ || state.set != world_.set) return {};
   if (const auto answer = request_.take(); answer && !*answer) told_inspected_ = false;
-  pass_on_signals(state);
   count_time(now, daemon, held_up);
   if (plan_.in_place && !state.current) return find_stuck(state);
   if (!state.hung && !state.restart_asked) {
@@ -41,18 +40,6 @@ std::vector<RankFailed> Watchdog::serve(Time now, const SupervisorLink& daemon, 
   if (world_.is_local(0) && !request_.is_out())
     submit(request_, plan_.dir, {WorldNote{state.set, RestartAsked{kRestartAfterHang}}});
   return {};
-}
-
-void Watchdog::pass_on_signals(const WorldState& state) {
-  // A daemon that has restarted may be behind the last.
-  if (state.signal_count <= signals_) return;
-  const uint64_t fresh = state.signal_count - std::exchange(signals_, state.signal_count);
-  for (const SignalAsked& asked :
-       std::span(state.signals).last(std::min(fresh, state.signals.size()))) {
-    for (const LocalRank& rank : world_.local) {
-      if (std::ranges::count(rank.sets, asked.set) > 0) crew_.warn(position_of(rank), asked.signal);
-    }
-  }
 }
 
 void Watchdog::count_time(Time now, const SupervisorLink& daemon, bool held_up) {

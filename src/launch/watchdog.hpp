@@ -25,7 +25,6 @@ class Watchdog {
   [[nodiscard]] std::vector<RankFailed> serve(Time now, const SupervisorLink& daemon, bool held_up);
 
  private:
-  void pass_on_signals(const WorldState& state);
   void count_time(Time now, const SupervisorLink& daemon, bool held_up);
   void report(const WorldState& state);
   // True once every node has, or has had the time to.
@@ -48,7 +47,6 @@ class Watchdog {
   Time counted_;
   uint64_t output_bytes_ = 0;  // then
   uint64_t reports_ = 0;
-  uint64_t signals_ = 0;
   Errand<Result<>> request_;
   std::optional<Time> inspected_by_;
   std::vector<Hook> hooks_;

@@ -226,10 +226,28 @@ class Server {
     return fail(PSET_SUPERSEDED, "the world of {} is not running", to_string(world));
   }
 
-  [[nodiscard]] Result<> check_note(const WorldNote& note) const {
+  [[nodiscard]] Result<> find_ranks(SignalAsked& asked, const SetName& world) const {
+    const SetPointer set = directory_.view().find(asked.set);
+    if (!set) return fail(PSET_NOT_FOUND, "there is no set named {}", asked.set);
+    std::vector<uint32_t> members = expand(set->members.runs());
+    std::erase(members, 0);
+    std::ranges::sort(members);
+    asked.ranks.clear();
+    uint32_t rank = 0;
+    for_each_number(directory_.view().find(world.name)->members.runs(), [&](uint32_t member) {
+      if (std::ranges::binary_search(members, member)) append(asked.ranks, rank);
+      ++rank;
+    });
+    if (members.empty()) return fail(PSET_CONFLICT, "{} has no members", asked.set);
+    if (length(asked.ranks) == members.size()) return {};
+    return fail(PSET_CONFLICT, "a member of {} has no rank in {}", asked.set, to_string(world));
+  }
+
+  [[nodiscard]] Result<> complete(WorldNote& note) const {
     if (const auto* asked = std::get_if<RestartAsked>(&note.what))
       return check_reason(asked->reason);
-    if (const auto* asked = std::get_if<SignalAsked>(&note.what)) return check_name(asked->set);
+    if (auto* asked = std::get_if<SignalAsked>(&note.what))
+      return check_name(asked->set).and_then([&] { return find_ranks(*asked, note.world); });
     const auto* hang = std::get_if<HangSeen>(&note.what);
     // Launchers count each logged hang as a crash.
     if (hang != nullptr && directory_.world().hung)
@@ -239,8 +257,8 @@ class Server {
     return fail(PSET_CONFLICT, "the world has made progress since, or is held");
   }
 
-  Result<> carry_out(const Request& request, const WorldNote& note) {
-    return check_world(request, note.world).and_then([&] { return check_note(note); }).map([&] {
+  Result<> carry_out(const Request& request, WorldNote note) {
+    return check_world(request, note.world).and_then([&] { return complete(note); }).map([&] {
       batch_.writer().add({.note = WorldNote{note.world, note.what, request.node}});
       // Those launchers are no members, and so can't ask for a version themselves.
       if (!directory_.world().in_place || !std::holds_alternative<RestartAsked>(note.what)) return;

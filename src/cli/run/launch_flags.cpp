@@ -199,6 +199,7 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                     .policy = {.max_crashes = max_crashes, .starts_early = start_early},
                     .init_limit = init_limit,
                     .linger = linger,
+                    .is_wrapped = !wrapped.empty(),
                     .warn_wrapper = warn_wrapper,
                     .trust_wrapper = trust_wrapper};
   plan.in_place = is_linked_to_library(plan.programs[0]);

@@ -1,0 +1,74 @@
+"""Whom `pset signal` reaches."""
+
+import os
+import re
+import signal
+
+from harness import eventually
+
+TRAPS = 'for s in 1 2; do trap "echo got $s$PSET_WORLD_RANK" USR$s; done'
+
+
+def reached(world, number):
+    return "".join(sorted(re.findall(rf"got {number}(\d)", world.output.read_text())))
+
+
+def test_a_signal_reaches_the_present_members_of_a_set_that_is_newer_than_the_world(start_world,
+                                                                                    shell_rank):
+    world = start_world(script=TRAPS + shell_rank)
+    world.ranks()
+    world.cluster.json("publish", "create", "io", "coupled/1-2")
+    world.cluster.json("signal", "USR1", "io")
+    world.cluster.json("publish", "replace", "io", "0", "coupled/4")
+    world.cluster.json("signal", "USR2", "io")
+    eventually(lambda: world.output.read_text().count("got") >= 4)
+    world.finish()
+    assert (reached(world, 1), reached(world, 2)) == ("12", "24")
+
+
+def test_a_signal_for_a_member_outside_the_world_is_refused(start_world):
+    world = start_world("--spare-nodes", 1)
+    world.ranks()
+    eventually(lambda: world.cluster.status()["spares"] == 2)
+    world.cluster.json("publish", "create", "idle", "spare:1")
+    done = world.cluster.pset("signal", "USR1", "idle")
+    assert done.returncode != 0 and "no rank in coupled@1" in done.stderr
+
+
+def test_a_signal_waits_through_a_restart_for_each_rank_that_had_no_handler(start_world,
+                                                                            shell_rank):
+    world = start_world(script=f"[ $PSET_RESTARTS$PSET_WORLD_RANK = 05 ] || {TRAPS}" + shell_rank)
+    first = world.ranks()
+    world.cluster.json("signal", "USR1", "atmosphere")
+    eventually(lambda: reached(world, 1) == "4")
+    os.kill(first[0]["pid"], signal.SIGKILL)
+    second = world.ranks(restarts=1)
+    eventually(lambda: reached(world, 1) == "45")
+    os.kill(second[0]["pid"], signal.SIGKILL)
+    world.ranks(restarts=2)
+    world.cluster.json("signal", "USR2")
+    eventually(lambda: reached(world, 2) == "012345")
+    world.finish()
+    assert reached(world, 1) == "45"
+
+
+def test_a_warning_passes_over_a_tool_that_runs_before_the_wrapped_program(start_world,
+                                                                           compile_mpi):
+    program = compile_mpi("mpich", """
+        #include <mpi.h>
+        #include <signal.h>
+        #include <unistd.h>
+        volatile sig_atomic_t warned;
+        void note(int number) { warned = number; }
+        int main() {
+          MPI_Init(0, 0);
+          signal(SIGUSR1, note);
+          while (!warned) usleep(1000);
+          return MPI_Finalize();
+        }""")
+    tool = "sh -c 'trap \"exit 19\" USR1; echo staging; until [ -e staged ]; do sleep 0.05; done; "
+    world = start_world("--wrapped", program, script=f"{tool} sleep 1; true' && {program}")
+    eventually(lambda: world.output.read_text().count("staging") == 6)
+    world.cluster.json("signal", "USR1")
+    (world.cluster.folder / "staged").touch()
+    assert world.status() == 0, world.errors.read_text()
