@@ -29,10 +29,11 @@ def _commits(record: Record) -> dict[int, Commit]:
 def only_current_commits(record: Record) -> Verdicts:
     """A commit on a version that anyone had seen superseded does not succeed."""
     superseded: dict[int, Call] = {}
+    pending = sorted({commit.version for commit in _commits(record).values()}, reverse=True)
     for call in record.calls:
         if coupled := call.sets.get("coupled"):
-            for version in range(len(superseded), coupled.version):
-                superseded[version] = call
+            while pending and pending[-1] < coupled.version:
+                superseded[pending.pop()] = call
     for commit in _commits(record).values():
         newer = superseded.get(commit.version)
         if newer and newer.end + record.skew < commit.first.start:

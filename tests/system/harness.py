@@ -35,7 +35,7 @@ union = ["ocean", "atmosphere"]
 sys.path.insert(0, str(ROOT / "bindings/python"))
 os.environ["PYTHONPATH"] = str(ROOT / "bindings/python")
 os.environ.setdefault("PSET_LIBRARY", str(BIN.parent / "lib/libpset.so"))
-for variable in ("PSET_DIR", "PSET_JOB", "PSET_ALLOW_UNNAMED", "SLURM_JOB_ID",
+for variable in ("PSET_DIR", "PSET_JOB", "PSET_JOB_ID", "PSET_ALLOW_UNNAMED", "SLURM_JOB_ID",
                  "SLURM_JOB_ID_HET_GROUP_0", "LSB_JOBID", "PBS_JOBID"):
     os.environ.pop(variable, None)
 

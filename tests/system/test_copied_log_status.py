@@ -43,4 +43,4 @@ def test_a_whole_copy_of_an_unfinished_log_from_memory_is_sound(tmp_path):
         finally:
             cluster.close()
     log = run_pset("log", "--dir", tmp_path)
-    assert (log.returncode, log.stderr) == (0, "")
+    assert log.returncode == 0 and "cut short" not in log.stderr

@@ -136,9 +136,9 @@ def test_a_stopped_daemons_log_shows_its_last_commit(daemons):
     assert "ice@1" in daemons.pset("log").stdout
 
 
-def test_an_attach_after_the_end_is_told_so_until_the_log_is_gone(daemons):
+def test_an_attach_after_the_end_is_told_so_until_the_log_is_gone(daemons, monkeypatch):
     daemon, folder = daemons.start(), daemons.folder / "a"
-    assert daemons.init().returncode == 0
+    monkeypatch.setenv("PSET_JOB_ID", daemons.init().stdout.split()[1])
     assert daemons.pset("end", "--status", 7).returncode == 0
     assert daemon.wait(PATIENCE_S) == 0
     with pytest.raises(pset.Ended):

@@ -210,15 +210,17 @@ def test_retire_says_that_a_full_disk_would_leave_no_majority(job):
     assert job.pset("retire", "1", node=0).returncode == 0
 
 
-def test_the_history_of_a_node_with_a_full_disk_says_that_it_is_behind(job):
+def test_the_history_of_a_node_with_a_full_disk_is_whole_or_says_that_it_is_not(job):
     job.begin()
     with job.fault("full", 2):
         job.create("ice")
-        eventually(lambda: job.status(2)["disk_error"])
-        behind, whole = job.pset("log", node=2), job.pset("log", node=0)
+        eventually(lambda: job.status(2)["disk_error"] and job.version("ice", 2))
+        for whole in job.pset("log", node=2), job.pset("log", node=0):
+            assert "coupled@1" in whole.stdout and "ice@1" in whole.stdout and not whole.stderr
+        job.kill_daemon(2)
+        behind = job.pset("log", node=2)
         assert "coupled@1" in behind.stdout and "ice@1" not in behind.stdout
-        assert "log is behind the job" in behind.stderr and "No space left" in behind.stderr
-        assert "ice@1" in whole.stdout and not whole.stderr
+        assert "can't tell what has become of the job" in behind.stderr
 
 
 @pytest.mark.parametrize("job", ["/dev/shm", "/var/tmp"], indirect=True)
@@ -310,8 +312,8 @@ def test_the_port_answers_while_the_log_is_being_opened(job):
             assert admin.connect_ex(str(job.node(2) / "admin.sock")) != 0
 
 
-def test_a_daemon_whose_sync_hangs_leaves_a_note_of_the_end(job):
-    job.up(3, LAYOUT)
+def test_a_daemon_whose_sync_hangs_leaves_a_note_of_the_end(job, monkeypatch):
+    monkeypatch.setenv("PSET_JOB_ID", job.up(3, LAYOUT).status()["job"])
     with job.fault("unsynced", 2):
         job.create("ice")
         eventually(lambda: job.pset("end", "--status=7", node=0).returncode == 0)

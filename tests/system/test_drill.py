@@ -201,6 +201,13 @@ def test_a_restart_under_load(drill, disk):
         assert OK in drill.statuses(op), op
 
 
+def test_versions_skip_under_load_when_all_logs_are_torn(drill):
+    _, restart, _ = drill.play(7, LOAD, event(1, "power_off", count=10),
+                               event(2, "restart", which="all", disk="torn"),
+                               event(6, "kill_process", count=1))
+    assert restart["settled"] and OK in drill.statuses("audit")
+
+
 def test_a_minority_refuses_a_storm(drill):
     _, storm, _ = drill.play(5, event(0.5, "partition", nodes=[7, 8, 9]),
                              event(1, "storm", set="ocean"), event(4, "heal"))

@@ -100,7 +100,7 @@ void JobLog::read_alone(const fs::path& dir) {
     gap_ = "this node's daemon does not answer, so its log can't tell what has become of the job";
   }
   if (const uint64_t more = log_->state().last.value - last_.value; more != 0) {
-    gap_ += fmt::format("{}not shown are {} of its entries, the last, which may be committed",
+    gap_ += fmt::format("{}the last {} of its entries may be committed, and can't be shown",
                         gap_.empty() ? "its daemons were stopped in mid-work; " : "; ", more);
   }
 }

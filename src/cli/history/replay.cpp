@@ -183,6 +183,8 @@ std::optional<NodeId> Replay::coordinator() const {
 
 void Replay::require_name(const std::string& name) const {
   if (directory_.view().last_version(name) != Version()) return;
+  if (lacks_entries())
+    throw Failure(PSET_SYSTEM_ERROR, "no set {:?} comes before the damage or the gap", name);
   std::vector<std::string> known;
   for (const SetPointer& set : directory_.view().sets()) known.push_back(set->id.name);
   const Failure unknown = unknown_name("set", name, known);

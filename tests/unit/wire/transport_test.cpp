@@ -295,7 +295,7 @@ TEST_F(Transports, AFloodFromOneHostTakesNoOtherHostsPlace) {
   TransportLimits limits = patient();
   limits.strangers = 2;
   start(b_, limits);
-  const Stranger slow(loop_.get(), b_.address, "p", a_.address);
+  const Stranger slow(loop_.get(), b_.address, "p", make_address(INADDR_LOOPBACK, 0));
   run_until([&] { return slow.connected; });
   const Stranger first(loop_.get(), b_.address, "p");
   const Stranger second(loop_.get(), b_.address, "p");
