@@ -59,7 +59,10 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
   }
   const Result<> started = take_kit().and_then([&](Kit kit) {
     return write_files(world, world_file, kit.folder)
-        .and_then([&] { return keep_ ? keep_->begin(world) : Result<>(); })
+        .and_then([&] {
+          if (scratch_.lacks_room()) kit.pmix.reset();  // it would fail; release() starts another
+          return keep_ ? keep_->begin(world) : Result<>();
+        })
         .and_then([&]() -> Result<std::optional<fence::Client>> {
           if (world.in_place) return std::nullopt;  // pset-pmix has one for each version
           return fence::Client::open(plan_.dir, {world.set, world.stamp});
@@ -96,7 +99,11 @@ Ranks Crew::make_ranks(Kit& kit, const World& world) {
 
 void Crew::release(ReleaseRanks how) {
   if (!present_) return;
-  present_->held = false;
+  if (std::exchange(present_->held, false) && !present_->wire_up.helper()) {
+    Result<std::unique_ptr<Helper>> pmix = make_pmix(present_->folder);
+    if (!pmix) events_.emplace_back(Unfit{pmix.error().message});
+    if (pmix && *pmix) present_->wire_up.use_helper(std::move(*pmix));
+  }
   present_->wire_up.hold_fences(how.early);
 }
 
@@ -265,13 +272,17 @@ Result<Crew::Kit> Crew::make_kit() {
       })
       .and_then([&](std::unique_ptr<Helper> warden) -> Result<std::unique_ptr<Helper>> {
         kit.warden = std::move(warden);
-        if (spoke_pmi_ || plan_.pmix_helper.empty()) return nullptr;
-        return start_pmix(plan_.pmix_helper, kit.folder, pmix_library_, output_.own_errors());
+        return make_pmix(kit.folder);
       })
       .map([&](std::unique_ptr<Helper> pmix) {
         kit.pmix = std::move(pmix);
         return std::move(kit);
       });
+}
+
+Result<std::unique_ptr<Helper>> Crew::make_pmix(const std::filesystem::path& folder) const {
+  if (spoke_pmi_ || plan_.pmix_helper.empty()) return nullptr;
+  return start_pmix(plan_.pmix_helper, folder, pmix_library_, output_.own_errors());
 }
 
 Result<Crew::Kit> Crew::take_kit() {

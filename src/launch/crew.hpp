@@ -78,6 +78,9 @@ class Crew {
   };
 
   [[nodiscard]] Result<Kit> make_kit();
+  // Null if the ranks need none.
+  [[nodiscard]] Result<std::unique_ptr<Helper>> make_pmix(
+      const std::filesystem::path& folder) const;
   [[nodiscard]] Result<Kit> take_kit();
   [[nodiscard]] Result<> write_files(const World& world, const Descriptor& world_file,
                                      const std::filesystem::path& folder);

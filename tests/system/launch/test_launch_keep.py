@@ -1,6 +1,8 @@
 """pset launch --keep: checkpoints in memory."""
 
 import json
+import os
+import shutil
 import subprocess
 import sys
 
@@ -249,6 +251,24 @@ def test_a_full_memory_drops_the_checkpoint_and_leaves_the_last_one_whole(make_c
     output, errors = job.communicate(timeout=PATIENCE_S)
     assert (job.returncode, output) == (0, "whole\nwhole\n"), errors
     assert "could not keep checkpoint 2" in errors and "its memory is full" in errors
+
+
+def test_a_world_that_restarts_in_a_full_memory_waits_for_room(make_cluster):
+    script = """cd $PSET_KEEP; [ -e last ] && exec cat last/state
+        echo whole >next/state; pset keep 1
+        exec sleep 600"""
+    job = start_in_small_memory(cluster := make_cluster(), script)
+    eventually(lambda: "in memory" in cluster.pset("log", "--all").stdout)
+    memory = f"/proc/{job.pid}/root/dev/shm"
+    filler = cluster.start([sys.executable, "-c", FILLER, f"{memory}/filler"])
+    eventually(lambda: shutil.disk_usage(memory).free == 0)
+    cluster.json("restart")
+    said = next(line for line in job.stderr if "wait for room" in line or "leaves the job" in line)
+    assert "wait for room" in said
+    filler.kill()
+    os.remove(f"{memory}/filler")
+    output, errors = job.communicate(timeout=PATIENCE_S)
+    assert (job.returncode, output) == (0, "whole\nwhole\n"), errors
 
 
 def test_a_launcher_says_so_if_another_lacks_the_flag(make_cluster):
