@@ -5,6 +5,8 @@
 
 namespace pset::keep {
 
+constexpr size_t kOthersAtOnce = 16;
+
 bool Handover::is_awaited() {
   const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
   if (!status) return status.error().status == PSET_TIMED_OUT;
@@ -18,26 +20,32 @@ bool Handover::is_awaited() {
     return false;
   }
   const CheckpointId id = last->id;
+  threads_.reap();
   const std::lock_guard lock(mutex_);
   bool awaited = false;
   for_each_number(store_.ranks_of(id), [&](uint32_t rank) {
     if (safe_.contains({id, rank})) return;
     awaited = true;
-    for (const Address peer : store_.find({id, rank}).peers) {
-      if (asked_.emplace(peer, id).second) threads_.spawn([=, this] { keep_asking(peer, id); });
-    }
+    for (const Address peer : store_.find({id, rank}).peers) start_asking(peer, id);
   });
+  // A spare may have had its copy from a third node, so the others are asked in turn.
+  for (size_t count = 0; awaited && count < kOthersAtOnce; ++count) {
+    const admin::Seat& seat = status->roster[next_seat_++ % status->roster.size()];
+    if (seat.keeper && stays(seat)) start_asking(*seat.keeper, id);
+  }
   return awaited;
 }
 
 // A launcher says that it is leaving before it asks, so no two count on each other.
-void Handover::keep_asking(Address peer, CheckpointId id) {
-  do {
+void Handover::start_asking(Address peer, CheckpointId id) {
+  if (!asking_.insert(peer).second) return;
+  threads_.spawn([=, this] {
     const Result<Held> held = ask(settings_.identity, peer, id, threads_.stop_descriptor());
-    if (!held || held->leaving) continue;
     const std::lock_guard lock(mutex_);
-    for_each_number(held->ranks, [&](uint32_t rank) { safe_.insert({id, rank}); });
-  } while (threads_.pause());
+    asking_.erase(peer);
+    if (held && !held->leaving)
+      for_each_number(held->ranks, [&](uint32_t rank) { safe_.insert({id, rank}); });
+  });
 }
 
 }  // namespace pset::keep

@@ -16,12 +16,14 @@ class Handover {
   [[nodiscard]] bool is_awaited();
 
  private:
-  void keep_asking(Address peer, CheckpointId id);
+  // It needs the lock.
+  void start_asking(Address peer, CheckpointId id);
 
   const Settings& settings_;
   const Store& store_;
-  std::set<std::pair<Address, CheckpointId>> asked_;
+  size_t next_seat_ = 0;
   std::mutex mutex_;
+  std::set<Address> asking_;
   std::set<Part> safe_;
   Threads threads_;
 };
