@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <optional>
 #include <thread>
 
 #include "launch/proc_files.hpp"
@@ -26,6 +27,23 @@ struct PermitLayout {
 timespec to_timespec(Duration time) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
   return {seconds.count(), std::chrono::nanoseconds(time - seconds).count()};
+}
+
+struct Stop {
+  uint64_t switches = 0;     // the same for as long as the process has not run
+  bool is_repeated = false;  // a SIGSTOP has come since, and stays pending
+};
+
+// Nothing unless a signal is seen to have stopped the process.
+std::optional<Stop> stop_of(pid_t pid) {
+  const std::string status = contents_of(fmt::format("/proc/{}/status", pid));
+  if (status.find("\nState:\tT") == std::string::npos) return std::nullopt;
+  const auto number = [&](std::string_view name, int base) -> uint64_t {
+    const size_t at = status.find(name);
+    return at == std::string::npos ? 0 : std::strtoull(&status[at + name.size()], nullptr, base);
+  };
+  return Stop{number("\nvoluntary_ctxt_switches:", 10),
+              (number("\nShdPnd:", 16) >> (SIGSTOP - 1) & 1) != 0};
 }
 
 }  // namespace
@@ -59,36 +77,67 @@ void Permit::ask_to_continue() { memory_.as<PermitLayout>().asked = true; }
 
 bool Permit::take_ask() { return memory_.as<PermitLayout>().asked.exchange(false); }
 
-Result<LeaseGuard> LeaseGuard::open(Permit& permit, pid_t launcher) {
-  LeaseGuard guard(permit, launcher);
+Result<SignalTimer> SignalTimer::open(int signal) {
+  SignalTimer made;
   sigevent event{};
   event.sigev_notify = SIGEV_SIGNAL;
-  event.sigev_signo = SIGCONT;
-  if (timer_create(CLOCK_MONOTONIC, &event, &guard.timer_) != 0)
+  event.sigev_signo = signal;
+  if (timer_create(CLOCK_MONOTONIC, &event, &made.timer_) != 0)
     return fail_errno("make a timer for the lease");
-  return guard;
+  return made;
+}
+
+void SignalTimer::set(Time time) {
+  const itimerspec setting{to_timespec(kSweepInterval), to_timespec(time.time_since_epoch())};
+  timer_settime(timer_, TIMER_ABSTIME, &setting, nullptr);
+}
+
+Result<LeaseGuard> LeaseGuard::open(Permit& permit, pid_t launcher) {
+  return SignalTimer::open(SIGCONT).and_then([&](SignalTimer timer) {
+    return Fuse::open(permit).map(
+        [&](Fuse&& fuse) { return LeaseGuard(permit, launcher, timer, std::move(fuse)); });
+  });
 }
 
 void LeaseGuard::tend(pid_t warden) {
-  if (permit_.holds()) {
-    const bool asked = permit_.take_ask();
-    if (std::exchange(stopped_, false) || asked) signal_descendants(warden, SIGCONT);
-  }
+  if (fuse_.is_blown()) note_stop(warden);
+  const bool may_run = permit_.holds() && fuse_.light();
+  if (may_run) resume(warden);
   // Read anew, since the lease may have ended during that walk.
   const Time until = permit_.until();
   const Time now = current_time();
-  if (now < until) return wake_at(std::min(until, now + kLongestSleep));
-  stopped_ = true;
+  if (may_run && now < until) return timer_.set(std::min(until, now + kLongestSleep));
+  note_stop(warden);
+  fuse_.blow();
   // The ranks' groups first: a walk over thousands of threads would use up the lease's margin.
   for (const pid_t rank : children_of(warden)) kill(-rank, SIGSTOP);
   // The warden can't clear up after a dead launcher while it waits for a stopped child's exec.
   signal_descendants(warden, getppid() == launcher_ ? SIGSTOP : SIGKILL);
-  wake_at(current_time() + kSweepInterval);
+  timer_.set(current_time() + kSweepInterval);
 }
 
-void LeaseGuard::wake_at(Time time) {
-  const itimerspec setting{to_timespec(kSweepInterval), to_timespec(time.time_since_epoch())};
-  timer_settime(timer_, TIMER_ABSTIME, &setting, nullptr);
+void LeaseGuard::note_stop(pid_t warden) {
+  if (std::exchange(stopped_, true)) return;
+  for (const pid_t pid : family_of(warden, Threads::kFirst)) {
+    const std::optional<Stop> stop = stop_of(pid);
+    if (pid != warden && stop && (stop->is_repeated || !fuse_.is_blown()))
+      stopped_by_others_[pid] = stop->switches;
+  }
+}
+
+void LeaseGuard::resume(pid_t warden) {
+  const bool asked = permit_.take_ask();
+  if (!std::exchange(stopped_, false) && !asked) return;
+  std::map<pid_t, uint64_t> left_alone = std::exchange(stopped_by_others_, {});
+  // One that has run since was continued by whoever had stopped it, and then stopped by us.
+  std::erase_if(left_alone, [&](const auto& one) {
+    const std::optional<Stop> stop = stop_of(one.first);
+    return asked || !stop || stop->switches != one.second;
+  });
+  if (left_alone.empty()) fuse_.continue_groups();
+  for (const pid_t pid : family_of(warden)) {
+    if (!left_alone.contains(pid)) kill(pid, SIGCONT);
+  }
 }
 
 }  // namespace pset::launch

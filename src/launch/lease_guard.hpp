@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/ids.hpp"
+#include "launch/fuse.hpp"
 #include "local/mapping.hpp"
 
 namespace pset::launch {
@@ -28,7 +29,7 @@ class Permit {
   void cancel_starts();
   [[nodiscard]] bool are_starts_cancelled() const;
 
-  // Asks the guard for SIGCONT, even if it has stopped nothing. A launcher that sent that itself
+  // Asks the guard for SIGCONT, even for what others have stopped. A launcher that sent that itself
   // might stall just before, and so send it after the lease's end.
   void ask_to_continue();
   [[nodiscard]] bool take_ask();
@@ -40,26 +41,44 @@ class Permit {
   Mapping memory_;
 };
 
-// Keeps all below a warden stopped while a permit does not hold. Its process must be the launcher's
-// child, and must never block.
+// Signals this process at a time, and then every so often.
+class SignalTimer {
+ public:
+  [[nodiscard]] static Result<SignalTimer> open(int signal);
+  void set(Time time);
+
+ private:
+  timer_t timer_{};
+};
+
+// Keeps all below a warden stopped while a permit does not hold, and then continues those that it
+// has stopped. Its process must be the launcher's child, and must never block.
 //
-// Its timer sends SIGCONT, so the kernel wakes it in time even if somebody has stopped it.
+// Its timer sends SIGCONT, so the kernel wakes it in time even if somebody has stopped it. If it
+// can't run, or can't see the processes, its Fuse stops them.
 class LeaseGuard {
  public:
   // `permit` must outlive it.
   [[nodiscard]] static Result<LeaseGuard> open(Permit& permit, pid_t launcher);
 
-  // Call it after each SIGCONT. The launcher sends one whenever it has changed the permit.
+  // For the warden, once it has been forked.
+  [[nodiscard]] std::vector<Wire> take_wires() { return fuse_.take_wires(); }
+  // Call it after each SIGCHLD and SIGCONT. The launcher sends one when it has changed the permit.
   void tend(pid_t warden);
 
  private:
-  LeaseGuard(Permit& permit, pid_t launcher) : permit_(permit), launcher_(launcher) {}
-  void wake_at(Time time);
+  LeaseGuard(Permit& permit, pid_t launcher, SignalTimer timer, Fuse fuse)
+      : permit_(permit), launcher_(launcher), timer_(timer), fuse_(std::move(fuse)) {}
+  void note_stop(pid_t warden);
+  void resume(pid_t warden);
 
   Permit& permit_;
   pid_t launcher_;
-  timer_t timer_{};
+  SignalTimer timer_;
+  Fuse fuse_;
   bool stopped_ = false;
+  // Those that were stopped before we stopped any, and how often each had given up its core.
+  std::map<pid_t, uint64_t> stopped_by_others_;
 };
 
 }  // namespace pset::launch

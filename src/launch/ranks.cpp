@@ -80,16 +80,17 @@ void Ranks::signal(int signal) {
     for (size_t position = 0; position < ranks_.size(); ++position) warn(position, signal);
     return;
   }
-  const bool pauses = signal == SIGSTOP || signal == SIGCONT;
-  const bool asks = !pauses && signal != SIGKILL;
-  if (pauses) {
+  if (signal == SIGSTOP || signal == SIGCONT) {
+    // The end of our own stop undoes nobody else's, unless the ranks are to exit.
+    if (signal == SIGCONT && (!stopped_ || asked_)) permit_->ask_to_continue();
     stopped_ = signal == SIGSTOP;
     for (Rank& rank : ranks_) rank.stopped_for.reset();
-    if (!stopped_) return permit_->ask_to_continue();
-    run_until({});
+    if (stopped_) run_until({});
+    return;
   }
+  const bool asks = signal != SIGKILL;
   if (asks) asked_ = true;
-  if (!pauses) owe_to_starting(signal);
+  owe_to_starting(signal);
   // By group, so that no process that is being forked misses it, and none gets it twice.
   std::set<pid_t> groups;
   std::vector<pid_t> asked = asks ? attached(all_below()).seen : std::vector<pid_t>();

@@ -41,20 +41,15 @@ Descriptor open_signals() {
   return Descriptor(signalfd(-1, &heeded, SFD_NONBLOCK | SFD_CLOEXEC));
 }
 
-// True if SIGCONT was among them.
-bool take_signals(const Descriptor& signals) {
-  bool woken = false;
-  for (signalfd_siginfo info{}; read(signals.get(), &info, sizeof info) > 0;) {
-    woken = woken || info.ssi_signo == SIGCONT;
-  }
-  return woken;
+void take_signals(const Descriptor& signals) {
+  for (signalfd_siginfo info{}; read(signals.get(), &info, sizeof info) > 0;) continue;
 }
 
-bool await_signals(const Descriptor& signals, Duration limit) {
+void await_signals(const Descriptor& signals, Duration limit) {
   Poller poller;
   poller.add(signals.get(), [] {});
   poller.run(limit);
-  return take_signals(signals);
+  take_signals(signals);
 }
 
 // Shows each child that has exited to `visit` first. False if no child is left.
@@ -93,7 +88,7 @@ void be_backstop(pid_t warden, LeaseGuard& guard) {
     released = exit.status == 0;
   };
   while (reap(note) && warden != 0) {
-    if (!await_signals(signals, std::chrono::hours(1))) continue;
+    await_signals(signals, std::chrono::hours(1));
     guard.tend(warden);
     kill(warden, SIGCONT);
   }
@@ -102,8 +97,11 @@ void be_backstop(pid_t warden, LeaseGuard& guard) {
 
 class Warden {
  public:
-  Warden(pid_t backstop, const Permit& permit, Reports reports)
-      : backstop_(backstop), permit_(permit), reports_(std::move(reports)) {}
+  Warden(pid_t backstop, const Permit& permit, Reports reports, std::vector<Wire> wires)
+      : backstop_(backstop),
+        permit_(permit),
+        reports_(std::move(reports)),
+        ties_(std::move(wires)) {}
 
   void run() {
     const auto note = [](const Exit& exit) {
@@ -163,7 +161,7 @@ class Warden {
     for (const std::string& setting : order.settings) add_setting(command.variables, setting);
     for (const auto& [number, file] : files_) command.descriptors[number] = file.get();
     reports_.name_as_warden(command.variables[kLauncherVariable]);
-    return GroupTie::open().and_then([&](GroupTie&& tie) {
+    return ties_.make().and_then([&](GroupTie&& tie) {
       // The child looks at the permit itself. If it holds then, the guard will find the child.
       command.before_exec = [&] {
         permit_.await();
@@ -242,7 +240,7 @@ void serve_if_warden(int argc, char** argv) {
     take_post("pset-warden");
     raise_file_limit();  // for the ties
     if (Result<Reports> reports = Reports::open())
-      Warden(backstop, **permit, *std::move(reports)).run();
+      Warden(backstop, **permit, *std::move(reports), guard->take_wires()).run();
     std::_Exit(1);
   }
   if (warden > 0) be_backstop(warden, *guard);

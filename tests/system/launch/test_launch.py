@@ -1,6 +1,5 @@
 """pset launch, with shell scripts for ranks."""
 
-import contextlib
 import os
 import resource
 import signal
@@ -128,13 +127,7 @@ def test_a_frozen_rank_restarts_the_world(start_world, shell_rank):
     world = start_world("--process-timeout", "2s",
                         program=["sh", "-c", 'sh -c "$0"; exit $?', shell_rank])
     frozen = world.ranks()[5]["pid"]
-
-    def freeze_until_the_restart():  # a lease that lapses and returns continues every rank
-        with contextlib.suppress(ProcessLookupError):
-            signal.pidfd_send_signal(handle.fileno(), signal.SIGSTOP)
-        return "restarting" in world.errors.read_text()
-    with open(os.pidfd_open(frozen), "rb") as handle:
-        eventually(freeze_until_the_restart)
+    os.kill(frozen, signal.SIGSTOP)
     world.ranks(restarts=1)
     assert not is_running(frozen)
     world.finish()

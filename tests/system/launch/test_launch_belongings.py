@@ -104,10 +104,8 @@ def test_a_killed_warden_leaves_no_orphan_of_another_session(make_cluster, victi
 
 @pytest.mark.parametrize("wrapper, wait_s", [
     ("timeout 30", 0), ("setsid", 0), ("""setsid sh -c '"$@" &' sh""", 0),
-    ("env -u LD_PRELOAD setsid", 2),
-    pytest.param("env -u LD_PRELOAD setsid", 0,
-                 marks=pytest.mark.xfail(reason="the warden looks for groups once a second"))],
-    ids=["timeout", "setsid", "daemon", "without-the-library", "at-once"])
+    ("env -u LD_PRELOAD setsid", 2)],
+    ids=["timeout", "setsid", "daemon", "without-the-library"])
 def test_a_kill_of_all_of_pset_takes_a_helper_with_a_group_of_its_own(make_cluster, wrapper,
                                                                       wait_s):
     cluster = make_cluster().up(1, ONE_RANK)
@@ -123,6 +121,32 @@ def test_a_kill_of_all_of_pset_takes_a_helper_with_a_group_of_its_own(make_clust
     for pid in reversed(ours):
         os.kill(pid, signal.SIGKILL)
     eventually(lambda: not is_running(helper), 10)
+
+
+class OutlivedPset(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OutlivedPset, reason="only the warden can tie a new group")
+def test_a_kill_of_all_of_pset_takes_a_group_that_the_warden_has_yet_to_see(make_cluster):
+    cluster = make_cluster().up(1, ONE_RANK, "--node-timeout", "1h")
+    launcher = launch(cluster, """echo $PPID >warden
+        env -u LD_PRELOAD sh -c 'until [ -e go ]; do sleep 0.01; done
+            exec setsid sh -c "echo \\$\\$ >helper; exec sleep 30"' &
+        exec sleep 600""")
+    warden = pid_in(cluster.folder / "warden")
+    ours = [launcher.pid, int(stat_fields(warden)[1]), warden]
+    for pid in ours:
+        os.kill(pid, signal.SIGSTOP)
+        eventually(lambda pid=pid: is_stopped(pid))
+    (cluster.folder / "go").touch()
+    helper = pid_in(cluster.folder / "helper")
+    for pid in reversed(ours):
+        os.kill(pid, signal.SIGKILL)
+    time.sleep(2)
+    if is_running(helper):
+        os.kill(helper, signal.SIGKILL)
+        raise OutlivedPset
 
 
 def test_a_frozen_launchers_ranks_are_stopped(make_cluster):

@@ -1,8 +1,10 @@
 """No rank of an old world runs beside a later one, whatever becomes of pset's own processes."""
 
 import contextlib
+import ctypes
 import fcntl
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -18,14 +20,15 @@ from test_shortage import ran_in_own_network
 # A program behind a shell, which notes its world and the time for two minutes at most.
 TICKING_RANK = QUIET_RANK.replace("exec sleep 600", f"""{sys.executable} -Suc 'import os, time
 for _ in range(12000):
-    os.write(1, b"%s %f\\n" % (os.environb[b"PSET_RESTARTS"], time.monotonic()))
+    os.write(1, b"%s %f %d\\n" % (os.environb[b"PSET_RESTARTS"], time.monotonic(), os.getpid()))
     time.sleep(0.01)' >>ticks; exit""")
 
 
-def ticks_of(world, restarts):
+def ticks_of(world, restarts, of_process=lambda _: True):
     file = world.cluster.folder / "ticks"
     rows = [line.split() for line in file.read_text().splitlines()[:-1]] if file.exists() else []
-    return [float(at) for count, at in rows if int(count) == restarts]
+    wanted = set(filter(of_process, {int(pid) for _, _, pid in rows}))
+    return [float(at) for count, at, pid in rows if int(count) == restarts and int(pid) in wanted]
 
 
 def start_ticking(start_world, *flags, **options):
@@ -43,9 +46,9 @@ def declare_dead(world):
 
 def check_worlds_are_apart(world, old=0):
     eventually(lambda: len(ticks_of(world, old + 1)) > 300)
-    gap = min(ticks_of(world, old + 1)) - max(ticks_of(world, old))
-    print(f"{gap:.3f} s between the worlds")
-    assert gap > 0
+    began = min(ticks_of(world, old + 1))
+    assert began > max(ticks_of(world, old))
+    assert began - max(ticks_of(world, old, is_running), default=0) >= 0.2
 
 
 @pytest.mark.parametrize("stopped, killed", [
@@ -59,6 +62,52 @@ def test_ranks_stop_in_time_whichever_of_psets_processes_fail(start_world, stopp
     send(map(pids.get, killed.split()), signal.SIGKILL)
     declare_dead(world)
     check_worlds_are_apart(world)
+
+
+def test_ranks_stop_in_time_though_pset_can_open_no_file(start_world):
+    world, pids = start_ticking(start_world)
+    for name in "backstop", "warden":
+        resource.prlimit(pids[name], resource.RLIMIT_NOFILE, (3, 3))
+    os.kill(pids["launcher"], signal.SIGSTOP)
+    declare_dead(world)
+    check_worlds_are_apart(world)
+
+
+def test_ranks_stop_in_time_though_no_process_of_pset_runs(start_world):
+    world, pids = start_ticking(start_world)
+    held = [pids["launcher"], pids["backstop"], *map(int, children(pids["backstop"]))]
+
+    def hold():  # a debugger's stop, which no SIGCONT ends
+        seize, interrupt = 0x4206, 0x4207
+        if any(ctypes.CDLL(None).ptrace(act, pid, None, None)
+               for pid in held for act in (seize, interrupt)):
+            raise PermissionError
+    try:
+        debugger = subprocess.Popen(["sleep", "600"], preexec_fn=hold)
+    except subprocess.SubprocessError:
+        pytest.skip("it needs the right to trace other processes")
+    try:
+        declare_dead(world)
+        check_worlds_are_apart(world)
+    finally:
+        debugger.kill()
+        debugger.wait()
+
+
+@pytest.mark.parametrize("stalled", ["launcher", "daemon"])
+def test_a_lease_that_returns_continues_no_rank_that_others_have_stopped(start_world, stalled):
+    world = start_world(script=QUIET_RANK)
+    theirs, ours = (rank["pid"] for rank in world.ranks()[4:])
+    world.cluster.json("hold")
+    os.kill(theirs, signal.SIGSTOP)
+    eventually(lambda: is_stopped(theirs))
+    pid = world.launcher_pid(2) if stalled == "launcher" else world.cluster.daemon_pid(2)
+    for _ in range(2):
+        os.kill(pid, signal.SIGSTOP)
+        eventually(lambda: is_stopped(ours))
+        os.kill(pid, signal.SIGCONT)
+        eventually(lambda: not is_stopped(ours))
+        assert is_stopped(theirs)
 
 
 def test_an_mpi_world_goes_on_after_most_daemons_have_stalled(start_world):
@@ -218,13 +267,29 @@ def test_nobody_waits_for_the_lease_of_a_launcher_that_leaves_alive(start_world,
     assert not any(is_running(rank["pid"]) for rank in old)
 
 
-def launch_one_rank(make_cluster, *flags, prefix=()):
+def launch_one_rank(make_cluster, *flags, prefix=(), wrapper=()):
     cluster = make_cluster().up(1, '[[set]]\nname = "all"\nranks = "0"\n')
     pid_file = cluster.folder / "pid"
     launcher = cluster.start([*prefix, BIN / "pset", "launch", "--dir", cluster.node(0), *flags,
-                              "--slots=1", "sh", "-c", f"echo $$ >{pid_file}; exec sleep 600"],
+                              "--slots=1", "--", *wrapper,
+                              "sh", "-c", f"echo $$ >{pid_file}; exec sleep 600"],
                              stderr=subprocess.PIPE)
     return cluster, launcher, int(eventually(lambda: pid_file.exists() and pid_file.read_text()))
+
+
+def test_the_lease_holds_for_the_child_of_a_process_that_proc_hides(make_cluster):
+    prefix = ["unshare", "--mount", "sh", "-ec", """mount -t proc -o hidepid=2,gid=1 proc /proc
+              exec setpriv --bounding-set=-all --clear-groups "$@" """, "sh"]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
+        pytest.skip("it needs root, to mount /proc")
+    hidden = [sys.executable, "-c", "import ctypes, subprocess, sys; ctypes.CDLL(None).prctl(4, 0);"
+              "subprocess.run(sys.argv[1:], start_new_session=True)"]  # PR_SET_DUMPABLE
+    cluster, launcher, child = launch_one_rank(make_cluster, prefix=prefix, wrapper=hidden)
+    cluster.json("hold")
+    launcher.send_signal(signal.SIGSTOP)
+    eventually(lambda: is_stopped(child))
+    launcher.send_signal(signal.SIGCONT)
+    eventually(lambda: stat_fields(child)[0] == "S")
 
 
 def test_a_launcher_that_gets_no_lease_for_the_stall_time_leaves(make_cluster):
