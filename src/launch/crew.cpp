@@ -147,7 +147,7 @@ void Crew::kill(Time now, std::map<size_t, std::string> spared) {
   present_->kill_all_at = now + time_to_dump_core(plan_.policy);
   for (const auto& [position, name] : spared) present_->ranks.spare(position);
   present_->spared = std::move(spared);
-  present_->ranks.kill_living(now);
+  present_->ranks.kill_living();
 }
 
 void Crew::note_latest_world(uint64_t latest) {

@@ -139,7 +139,7 @@ void Ranks::give_warnings(Rank& rank) {
   }
 }
 
-void Ranks::kill_living(Time now) {
+void Ranks::kill_living() {
   hear_warden();
   killing_ = true;
   permit_->cancel_starts();  // the walk below finds a child that has passed this already

@@ -54,7 +54,7 @@ class Ranks {
     return ranks_[position].warnings.has_given(warning);
   }
   // Spares only a program that is dying already, and may be dumping its core.
-  void kill_living(Time now);
+  void kill_living();
   // Before that. The rank and all that it has started are then left alone, and clear() does not
   // wait for them.
   void spare(size_t position) { ranks_[position].is_spared = true; }
