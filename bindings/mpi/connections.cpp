@@ -68,12 +68,17 @@ bool is_broken(int socket) {
   return ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) != 0;
 }
 
-// Of TCP, to send data or to probe a closed window. Any answer sets it back to 0.
-int unanswered_tries(Connection* connection) {
+tcp_info state_of(Connection* connection) {
   tcp_info info{};
   socklen_t size = sizeof info;
   if (connection->socket >= 0 && !closing.contains(connection))
     ::getsockopt(connection->socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+// Of TCP, to send data or to probe a closed window. Any answer sets it back to 0.
+int unanswered_tries(Connection* connection) {
+  const tcp_info info = state_of(connection);
   return std::max(info.tcpi_retransmits, info.tcpi_probes);
 }
 
@@ -86,6 +91,18 @@ void doubt_silent_connections(const std::vector<int>& members) {
       const int tries = unanswered_tries(connection);
       if (tries >= kSilentTries && std::ranges::count(members, rank) > 0)
         doubts.try_emplace(connection, Doubt{tries});
+    }
+  }
+}
+
+void break_connections_silent_after(Clock::time_point in_touch_since) {
+  const std::scoped_lock lock(mutex);
+  const Clock::time_point now = Clock::now();
+  for (const auto& [rank, connections] : by_rank) {
+    for (Connection* connection : connections) {
+      if (unanswered_tries(connection) >= kSilentTries &&
+          now - Timeout(state_of(connection).tcpi_last_ack_recv) > in_touch_since)
+        doubts[connection] = {kSilentTries - 1, now};
     }
   }
 }

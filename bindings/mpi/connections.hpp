@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "deadline.hpp"
+
 namespace pset::mpi {
 
 // For a rank of MPI_COMM_WORLD that has just been marked as failed.
@@ -16,6 +18,9 @@ void free_closed_connections();
 // connection to one of them that is silent now, and stays so at TCP's next try, is therefore
 // broken.
 void doubt_silent_connections(const std::vector<int>& members);
+// For when a send over such a connection keeps us from the meeting: this node has been in touch
+// since then, and no member has been evicted. One that has fallen silent since is broken.
+void break_connections_silent_after(Clock::time_point in_touch_since);
 // Makes the peers of such connections dead to this process. Call it a few times a second.
 void fail_silent_connections();
 

@@ -49,6 +49,8 @@ class Watcher {
   Clock::time_point moved_at_;
   Clock::duration standstill_{};
   bool is_change_agreed_ = false;
+  bool has_same_members_ = false;  // the version that it made
+  Clock::time_point in_touch_since_;
   uint64_t pieces_ = 0;  // as last seen
   std::jthread thread_;  // last, so that it stops before the rest goes
 };

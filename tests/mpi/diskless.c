@@ -191,6 +191,9 @@ static int run(const MPI_Comm* comms, uint32_t id) {
     if (state.step != from + 2L * kInterval) continue;
     printf("version %d: place %d is process %u, rank %s, one of %d, from step %ld at %f %f\n",
            version, rank, id, getenv("PSET_WORLD_RANK"), neighbours, from, met_at, first);
+    if (!getenv("TRADE_ONCE_MUTED")) continue;
+    while (access("muted", F_OK) != 0) pset_progress(), usleep(10000);
+    TRY(trade(comms[kAll], &state, &buddys[shelf_of(state.step)]));
   }
 }
 

@@ -132,6 +132,7 @@ def mute(job, dice):
     reports = len(job.find("^version "))
     for node in ends:
         node.isolate()
+    (job.folder / "muted").touch()
     eventually(lambda: len(job.find("^version ")) > reports, "one end makes way", patience_s=15)
     return ends, 1
 
