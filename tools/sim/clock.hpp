@@ -8,6 +8,7 @@ namespace pset::sim {
 class Clock {
  public:
   static constexpr int64_t kTrueRate = 1000;
+  static constexpr int64_t kDriftingRate = 1001;  // as much as leases allow for
 
   explicit Clock(Duration at_start) : reading_(at_start) {}
 

@@ -126,7 +126,12 @@ void Daemon::resume() {
 
 void Daemon::skew_clock(int64_t rate, Duration jump) {
   clock_.skew(timeline_.now(), rate, jump);
-  if (rate != Clock::kTrueRate || jump != 0s) cluster_.leases().excuse_all();
+  const bool keeps_time = rate == Clock::kTrueRate || rate == Clock::kDriftingRate;
+  if (!keeps_time || jump != 0s) cluster_.leases().begin_skew(machine());
+  if (keeps_time) {
+    cluster_.leases().end_skew(machine(),
+                               timeline_.now() + cluster_.shape().settings.lease_with_margin());
+  }
   cluster_.reach_changed();
   if (running()) local_->clock_changed();
   wake();

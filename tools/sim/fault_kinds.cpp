@@ -64,10 +64,11 @@ void Faults::pause(const Machines& victims) {
 }
 
 void Faults::skew_clock(const Machines& victims) {
+  const bool drift = random_.chance(0.25);
   for (const Machine machine : victims) {
     const Duration jump = random_.chance(0.3) ? random_.spread(1ms, 60s) : 0s;
     const auto rate = static_cast<int64_t>(random_.between(100, 3 * Clock::kTrueRate));
-    cluster_.daemon(machine).skew_clock(rate, jump);
+    cluster_.daemon(machine).skew_clock(drift ? Clock::kDriftingRate : rate, drift ? 0s : jump);
   }
 }
 

@@ -52,8 +52,18 @@ void LeaseCheck::committed(const Applied& applied, const Ledger& ledger, const S
   ousting.latest = last_of(ousting.held_until).second;
 }
 
+void LeaseCheck::begin_skew(Machine machine) { skewed_.insert(machine); }
+
+void LeaseCheck::end_skew(Machine machine, Time forgotten_at) {
+  if (skewed_.erase(machine) == 0) return;
+  excused_until_ = forgotten_at;
+  held_until_.erase(machine);
+  last_shown_.erase(machine);
+}
+
 void LeaseCheck::shown(Time now, Machine machine, const Clock& clock, const Lease& lease) {
-  if (excused_ || std::exchange(last_shown_[machine], lease) == lease) return;
+  if (!skewed_.empty() || now < excused_until_) oustings_.clear();
+  if (std::exchange(last_shown_[machine], lease) == lease) return;
   const Time until = lease.until > clock.read(now) ? clock.when(lease.until) : Time();
   const Time clear_at = std::max(now, clock.when(lease.clear_at));
   held_until_[machine] = std::max(held_until_[machine], until);

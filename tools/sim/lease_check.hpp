@@ -22,8 +22,10 @@ class LeaseCheck {
   void committed(const Applied& applied, const Ledger& ledger, const SetModel& sets);
   // What a daemon tells its launcher at the true time `now`.
   void shown(Time now, Machine machine, const Clock& clock, const Lease& lease);
-  // The promise assumes that clocks keep time.
-  void excuse_all() { excused_ = true; }
+  // The promise assumes that clocks keep time. So an ousting is not judged if a skew overlaps it,
+  // or has ended less than the longest lease before it.
+  void begin_skew(Machine machine);
+  void end_skew(Machine machine, Time forgotten_at);
 
  private:
   struct Ousting {
@@ -32,7 +34,8 @@ class LeaseCheck {
     Time clear_at = kNever;              // the earliest end of any daemon's wait
   };
 
-  bool excused_ = false;
+  std::set<Machine> skewed_;
+  Time excused_until_{};
   std::map<std::string, std::map<uint32_t, Machine>> members_;  // by set
   std::set<std::string> met_;
   std::map<Machine, Time> held_until_;  // under any of its daemons
