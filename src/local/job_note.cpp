@@ -225,6 +225,9 @@ Result<Descriptor> connect_to_job(const fs::path& dir, std::string_view socket,
     return check_name(dir, caller, intent)
         .and_then([&](bool known) -> Result<> {
           if (known) return check_intent(dir, caller, intent);
+          // No wait would help a caller that has no descriptor to read the note with.
+          if (!Descriptor(::fcntl(connected.get(), F_DUPFD_CLOEXEC, 0)))
+            return fail_errno("read " + (dir / kJobNoteName).string());
           return fail(PSET_UNREACHABLE, "the daemon in {} has yet to say again which job it serves",
                       dir.string());
         })

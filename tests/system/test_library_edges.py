@@ -24,7 +24,8 @@ int main() {
 }
 """
 LATE_SPARE = """
-int main() try { pset::Process::attach(); } catch (pset::Error& error) { return error.job_status(); }
+int main() try { pset::Process::attach(); }
+catch (pset::Error& error) { return error.job_status(); }
 """
 DETACHED_IN_A_CHECK = """
 int main() {
@@ -50,6 +51,15 @@ checker.start()
 time.sleep(0.1)
 print(checker.is_alive(), flush=True)
 os._exit(0)
+"""
+SHORT_OF_FILES = """
+import os, pset, resource, sys
+limit = os.dup(0) + 1 + int(sys.argv[1])
+resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+try:
+    pset.attach(timeout=30)
+except pset.OutOfResources:
+    pass
 """
 ANSWERER = """
 import pset, sys
@@ -233,3 +243,10 @@ def test_a_new_process_does_not_read_the_directory_unasked(make_cluster):
         finally:
             mark.unlink()
             os.kill(cluster.daemon_pid(0), signal.SIGCONT)
+
+
+def test_an_attach_that_is_short_of_descriptors_says_so(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    for free in range(16):
+        rank = cluster.start_rank(0, 0, [sys.executable, "-c", SHORT_OF_FILES, free])
+        assert rank.wait(PATIENCE_S) == 0, free

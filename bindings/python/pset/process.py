@@ -103,7 +103,7 @@ class Process(Closable):
         if not self._gave_out:
             _given_out.add(descriptor)
             self._gave_out = True
-            self.wait_start(timeout=0).close()  # rings it, for news that a blocking call has cleared
+            self.wait_start(timeout=0).close()  # rings it, in case a blocking call cleared news
         return descriptor
 
     def acknowledge(self) -> None:
