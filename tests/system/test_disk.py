@@ -261,6 +261,16 @@ def test_nothing_commits_while_most_disks_are_full(job):
     job.assert_ranks_untouched()
 
 
+def test_stale_file_handles_that_pass_cost_no_log(job):
+    job.begin()
+    with job.fault("stale", 0, 1, 2):
+        eventually(lambda: all(job.status(node)["disk_error"] for node in range(3)))
+    job.create("ice")
+    eventually(lambda: all(job.has_stored(node, "ice") for node in range(3)))
+    assert not any(job.dir.glob("node*/log.damaged.*"))
+    job.assert_ranks_untouched()
+
+
 @pytest.mark.parametrize("emptied", [False, True])
 def test_a_daemon_starts_on_a_full_disk_and_follows_the_log(job, emptied):
     job.begin()
