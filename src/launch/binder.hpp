@@ -36,10 +36,11 @@ class Binder {
   // For the rank at `position` among the node's `ranks`, which are no more than its slots.
   // kCpusVariable is among them if the rank is bound.
   [[nodiscard]] Variables variables_for(size_t position, size_t ranks) const;
+  // None if it is not bound.
+  [[nodiscard]] std::vector<uint32_t> cpus_for(size_t position, size_t ranks) const;
 
  private:
   [[nodiscard]] Result<> check_room(uint32_t slots) const;
-  [[nodiscard]] std::vector<uint32_t> cpus_for(size_t position, size_t ranks) const;
 
   BindPolicy policy_;
   MachinePart part_;

@@ -189,7 +189,9 @@ Event InPlace::start(const std::vector<uint32_t>& numbers) const {
     return Unfit{fmt::format("the job has used all of its {} MPI rank numbers", block.size())};
   }
   for (const uint32_t number : numbers) {
-    block.local.push_back({.rank = number, .slot = static_cast<uint32_t>(block.local.size())});
+    const auto slot = static_cast<uint32_t>(block.local.size());
+    block.local.push_back(
+        {.rank = number, .slot = slot, .cpus = plan_.binder.cpus_for(slot, numbers.size())});
   }
   return Met{std::move(block)};
 }

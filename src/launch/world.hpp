@@ -20,7 +20,8 @@ struct LocalRank {
   uint32_t slot = 0;
   std::vector<std::string> sets;  // that hold it, in byte order
   uint32_t program = 0;           // MPI_APPNUM
-  PSET_FIELDS(rank, slot, sets, program)
+  std::vector<uint32_t> cpus;     // that it is bound to, if it is
+  PSET_FIELDS(rank, slot, sets, program, cpus)
 };
 
 // For ranks that are linked to the MPI library. Their world is declared large, and has no versions:

@@ -41,6 +41,18 @@ void add_maps(InfoList& job, const World& world) {
   job.add(PMIX_PROC_MAP, map, PMIX_REGEX);
 }
 
+// From these, Open MPI tells which ranks share a socket, a NUMA node or a cache.
+std::string locality_of(const std::vector<uint32_t>& cpus) {
+  pmix_cpuset_t set{};
+  require_success(
+      PMIx_Parse_cpuset_string(fmt::format("hwloc:{}", fmt::join(cpus, ",")).c_str(), &set),
+      "PMIx_Parse_cpuset_string");
+  char* locality = nullptr;
+  require_success(PMIx_server_generate_locality_string(&set, &locality),
+                  "PMIx_server_generate_locality_string");
+  return locality != nullptr ? locality : "";
+}
+
 InfoList describe(const World& world, const std::string& folder, bool with_maps) {
   InfoList job;
   job.add(PMIX_JOBID, world.name())
@@ -57,13 +69,15 @@ InfoList describe(const World& world, const std::string& folder, bool with_maps)
   if (with_maps) add_maps(job, world);
   uint16_t position = 0;
   for (const LocalRank& rank : world.local) {
-    job.add(PMIX_PROC_DATA, InfoList()
-                                .add_rank(PMIX_RANK, rank.rank)
-                                .add(PMIX_LOCAL_RANK, position)
-                                .add(PMIX_NODE_RANK, position)
-                                .add(PMIX_NODEID, world.node_of(rank.rank))
-                                .add(PMIX_HOSTNAME, host_name())
-                                .add(PMIX_APPNUM, rank.program));
+    InfoList process;
+    process.add_rank(PMIX_RANK, rank.rank)
+        .add(PMIX_LOCAL_RANK, position)
+        .add(PMIX_NODE_RANK, position)
+        .add(PMIX_NODEID, world.node_of(rank.rank))
+        .add(PMIX_HOSTNAME, host_name())
+        .add(PMIX_APPNUM, rank.program);
+    if (!rank.cpus.empty()) process.add(PMIX_LOCALITY_STRING, locality_of(rank.cpus));
+    job.add(PMIX_PROC_DATA, process);
     ++position;
   }
   return job;

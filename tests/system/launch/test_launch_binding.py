@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S
@@ -41,6 +42,28 @@ def test_ranks_get_disjoint_cpus_of_the_launchers_own(ask_ranks, nodes):
     told = ask_ranks(2, "--nodes", nodes)
     assert sorted((one["cpus"], one["PSET_CPUS"]) for one in told) == [
         ([cpu], str(cpu)) for cpu in TWO_CPUS]
+
+
+@pytest.mark.parametrize("library", ["open-mpi-4", "open-mpi-5"])
+def test_open_mpi_knows_which_bound_ranks_share_a_socket(start_world, compile_mpi, library):
+    program = compile_mpi(library, r"""
+        #include <mpi.h>
+        #include <stdio.h>
+        int main() {
+          MPI_Comm socket;
+          int size;
+          MPI_Init(0, 0);
+          MPI_Comm_split_type(MPI_COMM_WORLD, OMPI_COMM_TYPE_SOCKET, 0, MPI_INFO_NULL, &socket);
+          MPI_Comm_size(socket, &size);
+          printf("%d\n", size);
+          return MPI_Finalize();
+        }""")
+    sockets = [Path(f"/sys/devices/system/cpu/cpu{cpu}/topology/physical_package_id").read_text()
+               for cpu in TWO_CPUS]
+    world = start_world("--nodes", 1, program=[program], layout=layout_of(2),
+                        preexec_fn=take_two_cpus)
+    assert world.status() == 0, world.errors.read_text()
+    assert world.output.read_text().split() == 2 * [str(sockets.count(sockets[0]))]
 
 
 @pytest.mark.parametrize("ranks, flags", [
