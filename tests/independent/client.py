@@ -280,7 +280,8 @@ def versions_tried(records: Path) -> Iterator[tuple[str, int]]:
     firsts = {1, *(row_of(version).start for _, version in versions_seen(records))}
     for path in records.rglob("*.jsonl"):
         for call in map(json.loads, lines(path, '"op":"publish"')):
-            yield from ((call["args"]["token"], first + more) for first in firsts for more in (0, 1))
+            yield from ((call["args"]["token"], first + more)
+                        for first in firsts for more in (0, 1))
             if (edit := call["args"]["edit"]) and call.get("status") == "OK":
                 yield edit["name"], edit["version"]
 

@@ -202,7 +202,7 @@ def test_a_restart_under_load(drill, disk):
 
 
 def test_versions_skip_under_load_when_all_logs_are_torn(drill):
-    _, restart, _ = drill.play(7, LOAD, event(1, "power_off", count=10),
+    _, restart, _ = drill.play(7, LOAD, event(1, "power_off", which="all"),
                                event(2, "restart", which="all", disk="torn"),
                                event(6, "kill_process", count=1))
     assert restart["settled"] and OK in drill.statuses("audit")

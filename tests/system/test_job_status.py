@@ -280,7 +280,7 @@ def test_watch_gives_the_final_status_and_not_the_provisional_one(start):
     (job.cluster.folder / "end").touch()
     eventually(lambda: job.cluster.status()["state"] == "ending")
     job.go()
-    assert watch.communicate(timeout=PATIENCE_S)[0].endswith('{"ended":9}\n')
+    assert '{"ended":9,' in watch.communicate(timeout=PATIENCE_S)[0].splitlines()[-1]
 
 
 @only_tasks
