@@ -46,14 +46,16 @@ def test_commits_that_few_remember_are_waited_for(tmp_path):
 
 
 @whole_machine
-@pytest.mark.xfail(reason="the coordinator gets no more of a core than each caller does")
+@pytest.mark.xfail(reason="the coordinator gets no more of a core than each caller does",
+                   raises=subprocess.CalledProcessError, strict=False)
 def test_a_blackout_under_a_flood_ends_in_time():
     scenario = ROOT / "scenarios/speed/flooded-blackout.toml"
     subprocess.run([BIN / "pset-drill", "run", scenario], check=True, timeout=300)
 
 
 @whole_machine
-@pytest.mark.xfail(reason="on full cores, rounds and meetings take too long")
+@pytest.mark.xfail(reason="on full cores, rounds and meetings take too long",
+                   raises=subprocess.CalledProcessError, strict=False)
 @pytest.mark.parametrize("name", ["scale/5000x12", "tail/disjoint-sets"])
 def test_a_job_that_fills_every_core_keeps_its_limits(name):
     scenario = ROOT / f"scenarios/{name}.toml"

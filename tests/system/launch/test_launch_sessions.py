@@ -69,7 +69,8 @@ def test_some_ranks_may_close_a_session_after_mpi_finalize(start, sessions):
 def test_some_ranks_may_open_a_session_before_mpi_init(start, sessions, request):
     world = start(sessions, "before_world")
     if "mpich" in request.node.name:
-        request.applymarker(pytest.mark.xfail(reason="they wait for the other ranks' sessions"))
+        request.applymarker(pytest.mark.xfail(reason="they wait for the other ranks' sessions",
+                                              raises=subprocess.TimeoutExpired))
         world.run.wait(10)
     assert output_of(world) == []
 

@@ -9,7 +9,7 @@ import socket
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import BIN, eventually
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can call as another user")
 
@@ -82,3 +82,11 @@ def test_no_path_of_a_rank_leads_into_a_strangers_copy_of_the_emptied_folder(sta
         assert (root / "1/planted").exists()
     finally:
         shutil.rmtree(root)
+
+
+def test_a_rank_in_a_user_namespace_keeps_its_files_by_their_real_path(start_world):
+    inside = ("cat $PSET_KEEP/last/state && exit; for n in 1 2; do "
+              f"echo saved >$PSET_KEEP/next/state; {BIN}/pset keep $n; done; kill -KILL $$")
+    world = start_world("--keep", "1M", layout=ONE_RANK, script=(
+        f"PSET_KEEP=$(realpath $PSET_KEEP) exec unshare --map-root-user sh -c '{inside}'"))
+    assert (world.status(), world.output.read_text()) == (0, "saved\n"), world.errors.read_text()

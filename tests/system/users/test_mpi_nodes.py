@@ -22,7 +22,8 @@ def survive(fault, logs, *flags):
 
 
 @pytest.mark.parametrize("fault", [
-    *FAULTS, pytest.param("mute", marks=pytest.mark.xfail(reason="only TCP's timeout ends it"))])
+    *FAULTS, pytest.param("mute", marks=pytest.mark.xfail(
+        reason="only TCP's timeout ends it", match="(?s)== mute.*coupled@1: running"))])
 def test_the_other_nodes_ranks_keep_their_memory(fault, tmp_path):
     survive(fault, tmp_path)
 
