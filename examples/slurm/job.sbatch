@@ -135,7 +135,7 @@ if [[ $facts =~ .*\ Restarts=([0-9]+)\ BatchFlag= ]]; then
   [[ $facts == "JobId=$SLURM_JOB_ID ArrayJobId="* ]] || unset "${!SLURM_ARRAY_@}"
 fi
 [[ ${SLURM_JOB_ID_HET_GROUP_0-} == "$SLURM_JOB_ID" ]] || unset SLURM_HET_SIZE SLURM_JOB_ID_HET_GROUP_0
-unset PSET_{JOB_ID,LAUNCH,SUPERVISED,WORLD_RANK} adding
+unset PSET_{JOB_ID,LAUNCH,SUPERVISED,WORLD_RANK} {PSET,OMPI_COMM_WORLD,PMIX,PMI}_RANK adding
 has_disk || exit 2
 
 export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID

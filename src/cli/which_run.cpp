@@ -93,8 +93,10 @@ void await_successor(const fs::path& dir, Duration patience) {
   throw no_new_run(dir, run);
 }
 
-bool is_part_of_a_rank() {
-  return std::getenv("PSET_SUPERVISED") != nullptr || std::getenv("PSET_WORLD_RANK") != nullptr;
+bool is_part_of_a_rank(JobId run) {
+  const char* own = std::getenv("PSET_SUPERVISED");
+  // A task that was started without a daemon does not know its run.
+  return own != nullptr && (own == to_text(run) || own == to_text(JobId()));
 }
 
 }  // namespace pset::cli

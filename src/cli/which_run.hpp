@@ -25,7 +25,8 @@ void await_successor(const std::filesystem::path& dir, Duration patience);
 void announce_wait_for_successor(const std::filesystem::path& dir, Duration patience);
 [[nodiscard]] Failure no_new_run(const std::filesystem::path& dir, JobId last);
 
-// Then the command is of the run that is there, and that run's final status waits for it.
-[[nodiscard]] bool is_part_of_a_rank();
+// Then that run's final status waits for this command. A job that a rank has submitted inherits the
+// rank's environment, but is another run.
+[[nodiscard]] bool is_part_of_a_rank(JobId run);
 
 }  // namespace pset::cli

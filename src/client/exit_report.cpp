@@ -18,11 +18,27 @@ void report_exit(int status, void* /*argument*/) {
   launch::send_report(supervisor, {launch::Report::Kind::kCallsExit, W_EXITCODE(status & 0xff, 0)});
 }
 
+// Null in a process that has no supervisor. It points at the colon before the socket's name.
+const char* find_socket(const char* setting) {
+  return setting != nullptr ? std::strrchr(setting, ':') : nullptr;
+}
+
+[[gnu::constructor]] void announce() { report_that_it_may_attach(true); }
+
 }  // namespace
 
-void report_exit_to_supervisor() {
+void report_that_it_may_attach(bool may) {
   const char* setting = std::getenv(launch::kLauncherVariable);
-  const char* before_socket = setting != nullptr ? std::strrchr(setting, ':') : nullptr;
+  const char* before_socket = find_socket(setting);
+  if (before_socket == nullptr || std::strstr(setting, "::") == nullptr) return;  // no task
+  launch::send_report(launch::report_address(before_socket + 1),
+                      {.kind = launch::Report::Kind::kMayAttach,
+                       .value = may ? 1 : 0,
+                       .position = static_cast<uint32_t>(std::strtoul(setting, nullptr, 10))});
+}
+
+void report_exit_to_supervisor() {
+  const char* before_socket = find_socket(std::getenv(launch::kLauncherVariable));
   if (before_socket == nullptr || attached.exchange(::getpid()) != 0) return;
   supervisor = launch::report_address(before_socket + 1);
   ::on_exit(report_exit, nullptr);

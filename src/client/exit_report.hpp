@@ -4,6 +4,9 @@
 
 namespace pset {
 
+// The library says so as it is loaded, so that a failure before the first attach is the task's. A
+// tool that is never a task's program takes it back.
+void report_that_it_may_attach(bool may);
 // Call it at each attach. It does nothing in a process that has no supervisor.
 void report_exit_to_supervisor();
 

@@ -158,8 +158,10 @@ std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Ef
     pending.approved = true;
   }
   const auto* request = std::get_if<Request>(&pending.action);
-  const bool is_end = request != nullptr && std::holds_alternative<End>(request->action);
-  if (is_end ? node_.directory().concluded() : node_.directory().ended())
+  const bool bears_on_status =
+      request != nullptr && (std::holds_alternative<End>(request->action) ||
+                             std::holds_alternative<Hold>(request->action));
+  if (bears_on_status ? node_.directory().concluded() : node_.directory().ended())
     return fail(PSET_ENDED, "the job has ended");
   if (now < pending.give_up()) return std::nullopt;
   const Duration spent = now - pending.since;

@@ -22,7 +22,7 @@ Standing standing_of(const Program& program, const Directory& directory) {
   return cause == Cause::kCrashed ? Standing::kDetached : Standing::kEvicted;
 }
 
-// For a rank in whose session nothing is known to have attached.
+// For a rank of which nothing is known to have attached.
 Standing standing_of(Label label, const Directory& directory) {
   if (label.launch != 0 || label.rank >= directory.layout_ranks()) return Standing::kSpare;
   bool spare = false;
@@ -34,46 +34,112 @@ Standing standing_of(Label label, const Directory& directory) {
 
 }  // namespace
 
-void Programs::add(ProcessId process, pid_t pid) {
-  if (pid > 0) watch(::getsid(pid), {pid, process, Standing::kExpected});
+Programs::SupervisorId Programs::add_supervisor(pid_t pid) {
+  supervisors_[++last_supervisor_] = {pid, Lineage::of(pid).pids.size() - 1};
+  return last_supervisor_;
 }
 
-void Programs::recall(const supervision::Rank& rank) {
-  for (const Program& program : rank.programs) watch(rank.session, program);
+bool Programs::is_supervisor(pid_t pid) const {
+  return std::ranges::any_of(supervisors_, [&](const auto& one) { return one.second.pid == pid; });
 }
 
-void Programs::watch(pid_t session, const Program& program) {
-  std::vector<Watched>& known = sessions_[session];
-  const auto is_it = [&](const Watched& one) { return one.program.process == program.process; };
-  if (std::ranges::any_of(known, is_it)) return;
-  const bool is_wrapped = program.pid != session && ::getsid(program.pid) == session;
-  known.push_back({program, is_wrapped ? open_pidfd(program.pid) : Descriptor(), updates_});
-}
-
-void Programs::update(const Directory& directory) {
-  ++updates_;
-  for (auto& [session, known] : sessions_) {
-    for (auto& [program, pidfd, live_until] : known) {
-      if (directory.processes().is_live(program.process)) live_until = updates_;
-      program.standing = standing_of(program, directory);
-      if (pidfd && is_reaped(pidfd)) program.wait_status = wait_status_of(std::exchange(pidfd, {}));
+void Programs::recall(SupervisorId id, const std::vector<supervision::Rank>& ranks) {
+  Supervisor& supervisor = supervisors_.at(id);
+  for (const supervision::Rank& rank : ranks) {
+    Task& task = supervisor.tasks[rank.label];
+    if (std::exchange(task.session, rank.session) != rank.session) has_news_ = true;
+    for (const Program& program : rank.programs) {
+      if (std::ranges::count(task.processes, program.process) != 0) continue;
+      task.processes.push_back(program.process);
+      strays_.erase(program.process);
+      const bool is_wrapped = supervisor.pid > 0 && supervisor.depth == 0 && program.pid > 0 &&
+                              program.pid != rank.session &&
+                              ::getsid(program.pid) == program.session;
+      watched_[program.process] = {program, is_wrapped ? open_pidfd(program.pid) : Descriptor(),
+                                   updates_};
     }
   }
 }
 
-void Programs::describe(supervision::Rank& rank, const Directory& directory) const {
-  const auto known = sessions_.find(rank.session);
-  if (known == sessions_.end()) {
+void Programs::add(ProcessId process, pid_t pid) {
+  if (watched_.contains(process)) return;
+  Stray stray{Lineage::of(pid)};
+  for (pid_t next = stray.lineage.parent; next > 0; next = Lineage::of(next).parent) {
+    stray.ancestors.push_back(next);
+    if (is_supervisor(next)) break;
+  }
+  const bool is_wrapped = pid > 0 && !is_supervisor(stray.lineage.parent);
+  watched_[process] = {{.process = process, .standing = Standing::kExpected},
+                       is_wrapped ? open_pidfd(pid) : Descriptor(),
+                       updates_};
+  strays_[process] = std::move(stray);
+  has_news_ = true;
+}
+
+bool Programs::find_task(ProcessId process, Label label, Stray& stray) {
+  const Lineage& lineage = stray.lineage;
+  std::vector<Task*> namesakes;
+  bool has_supervisor = false;
+  for (auto& [id, supervisor] : supervisors_) {
+    const size_t depth = supervisor.depth;
+    const bool descends =
+        std::ranges::count(stray.ancestors, supervisor.pid) != 0 && depth < lineage.pids.size();
+    const bool shares_ids = descends || (depth == 0 && supervisor.pid > 0);
+    has_supervisor = has_supervisor || descends;
+    for (auto& [its_label, task] : supervisor.tasks) {
+      if (its_label == label) namesakes.push_back(&task);
+      if (!shares_ids || task.session <= 0) continue;
+      if (lineage.sessions[depth] != task.session && !(descends && its_label == label)) continue;
+      Program& program = watched_.at(process).program;
+      program.pid = lineage.pids[depth];
+      program.session = lineage.sessions[depth];
+      task.processes.push_back(process);
+      return true;
+    }
+  }
+  // Another launch's label is often shared with a process that has no task.
+  const bool may_go_by_label = !has_supervisor && (label.launch == 0 || lineage.pids[0] == 0);
+  if (!std::exchange(stray.is_new, false) || !may_go_by_label || namesakes.size() != 1)
+    return false;
+  std::vector<ProcessId>& known = namesakes[0]->processes;
+  if (std::ranges::any_of(known, [&](ProcessId one) { return watched_.at(one).program.pid > 0; }))
+    return false;
+  known.push_back(process);
+  return true;
+}
+
+void Programs::update(const Directory& directory) {
+  ++updates_;
+  for (auto& [process, watched] : watched_) {
+    auto& [program, pidfd, live_until] = watched;
+    if (directory.processes().is_live(process)) live_until = updates_;
+    program.standing = standing_of(program, directory);
+    if (pidfd && is_reaped(pidfd)) program.wait_status = wait_status_of(std::exchange(pidfd, {}));
+  }
+  if (!std::exchange(has_news_, false)) return;
+  for (auto stray = strays_.begin(); stray != strays_.end();) {
+    const std::optional<ProcessRecord> record = directory.process(stray->first);
+    const bool found = record && find_task(stray->first, record->label, stray->second);
+    stray = found ? strays_.erase(stray) : std::next(stray);
+  }
+}
+
+void Programs::describe(SupervisorId id, supervision::Rank& rank,
+                        const Directory& directory) const {
+  const Task& task = supervisors_.at(id).tasks.at(rank.label);
+  if (task.processes.empty()) {
     rank.standing = standing_of(rank.label, directory);
     return;
   }
+  if (rank.programs.size() != task.processes.size()) rank.last_read = {};  // an earlier program's
   rank.programs.clear();
   std::pair<uint64_t, Standing> latest;
-  for (const auto& [program, pidfd, live_until] : known->second) {
+  for (const ProcessId process : task.processes) {
+    const auto& [program, pidfd, live_until] = watched_.at(process);
     rank.programs.push_back(program);
     latest = std::max(latest, {live_until, program.standing});
-    rank.last_read = std::max(rank.last_read, last_read_(program.process));
   }
+  rank.last_read = std::max(rank.last_read, last_read_(task.processes.back()));
   rank.standing = latest.second;
 }
 

@@ -55,9 +55,10 @@ bool SupervisorServer::step(Time now, const Effects& effects) {
   if (began_ == kNever && node_.in_touch(now)) began_ = now;
   Supervision summary = self ? sum_up(now, *self) : Supervision();
   if (self) add_missing(now, *self, summary);
-  const bool logged = self && is_logged(summary, *self);
-  if (!connections_.empty()) notify(now, logged, news);
-  return self && !logged && !node_.directory().concluded() && submit(now, std::move(summary));
+  if (!connections_.empty()) notify(now, self && is_logged(summary, *self), news);
+  if (summary.stake == Stake::kNone && has_unreported_member()) summary.stake = Stake::kRanks;
+  return self && !is_logged(summary, *self) && !node_.directory().concluded() &&
+         submit(now, std::move(summary));
 }
 
 bool SupervisorServer::has_ranks_after_the_end() const {
@@ -73,6 +74,7 @@ void SupervisorServer::accept(Time now) {
     const auto peer = same_user_peer(socket.get());
     if (!peer) continue;
     Connection& added = connections_.emplace_back(std::move(socket), *peer);
+    added.id = programs_.add_supervisor(*peer);
     added.watch.emplace(loop_, added.channel.descriptor(), [&added] { added.readable = true; });
   }
   if (errno != EAGAIN) {  // the listener stays readable, and watching it would spin
@@ -92,10 +94,16 @@ bool SupervisorServer::receive(Connection& connection) {
     if (!connection.report) missing_.note_arrival(connection.charge.supervisor, report->memo);
     connection.charge.stake = report->stake;
     if (!loss_) loss_ = report->loss;
-    for (const supervision::Rank& rank : report->ranks) programs_.recall(rank);
+    programs_.recall(connection.id, report->ranks);
+    connection.idle.clear();
+    for (size_t place = 0; place < report->ranks.size(); ++place) {
+      if (report->ranks[place].standing == supervision::Standing::kSpare)
+        connection.idle.push_back(place);
+    }
     connection.report = *std::move(report);
   }
   if (!connection.channel.has_hung_up()) return true;
+  programs_.remove_supervisor(connection.id);
   const Stake stake = connection.charge.stake;
   if (stake == Stake::kNone) return false;
   has_death_ = true;
@@ -108,13 +116,12 @@ void SupervisorServer::absorb(const Change& change) {
   if (!submission_ || std::ranges::count(change.outcomes, submission_->id, &Outcome::request) == 0)
     return;
   if (submission_->tells_of_death) has_death_ = false;
+  const std::vector<Programs::SupervisorId> exited = std::move(submission_->exited);
   submission_.reset();
   if (!change.status) return;
   owns_stake_ = owns_stake_ || change.status->stake;
   for (Connection& connection : connections_) {
-    const std::optional<RankExit> exit = connection.report ? connection.report->exit : std::nullopt;
-    if (exit && std::ranges::count(change.status->exits, exit->label, &RankExit::label) != 0)
-      connection.exit_is_logged = true;
+    if (std::ranges::count(exited, connection.id) != 0) connection.exit_is_logged = true;
   }
 }
 
@@ -140,6 +147,15 @@ Supervision SupervisorServer::sum_up(Time now, NodeId self) const {
     summary.died = true;
   }
   return summary;
+}
+
+// A spare may be given a rank, meet and end the job before its supervisor has had a turn.
+bool SupervisorServer::has_unreported_member() const {
+  return std::ranges::any_of(connections_, [](const Connection& connection) {
+    return std::ranges::any_of(connection.idle, [&](size_t place) {
+      return connection.report->ranks[place].standing >= supervision::Standing::kMember;
+    });
+  });
 }
 
 // The last daemon's supervisors get as long to come back as its processes do.
@@ -174,6 +190,9 @@ bool SupervisorServer::submit(Time now, Supervision summary) {
   if (!node_.can_submit(request)) return false;
   request.id = RequestId(random_id());
   submission_ = {request.id, spell, died};
+  for (const Connection& connection : connections_) {
+    if (connection.has_exit_to_log()) submission_->exited.push_back(connection.id);
+  }
   has_submitted_ = true;
   node_.submit(now, std::move(request));
   return true;
@@ -197,7 +216,8 @@ void SupervisorServer::notify(Time now, bool logged, bool news) {
   std::vector<Charge> charges;
   for (Connection& connection : connections_) {
     if (!connection.report) continue;
-    for (supervision::Rank& rank : connection.report->ranks) programs_.describe(rank, directory);
+    for (supervision::Rank& rank : connection.report->ranks)
+      programs_.describe(connection.id, rank, directory);
     connection.charge.processes = processes_of(connection.report->ranks);
     charges.push_back(connection.charge);
   }

@@ -32,17 +32,22 @@ class SupervisorServer {
   struct Connection {
     Connection(Descriptor socket, pid_t peer) : channel(std::move(socket)), charge{peer} {}
 
+    [[nodiscard]] bool has_exit_to_log() const { return report && report->exit && !exit_is_logged; }
+
     supervision::Channel channel;
     Charge charge;
+    Programs::SupervisorId id = 0;
     std::optional<ReadWatch> watch;
     bool readable = true;
     std::optional<supervision::Report> report;
+    std::vector<size_t> idle;  // its ranks that were spares when it reported
     bool exit_is_logged = false;
   };
   struct Submission {
     RequestId id;
     Spell spell;
     bool tells_of_death = false;
+    std::vector<Programs::SupervisorId> exited;  // whose exits it tells of
   };
 
   void accept(Time now);
@@ -50,6 +55,7 @@ class SupervisorServer {
   [[nodiscard]] bool receive(Connection& connection);
   void absorb(const Change& change);
   [[nodiscard]] Supervision sum_up(Time now, NodeId self) const;
+  [[nodiscard]] bool has_unreported_member() const;
   [[nodiscard]] bool awaits_returns(Time now) const;
   void add_missing(Time now, NodeId self, Supervision& summary);
   [[nodiscard]] bool is_logged(const Supervision& summary, NodeId self) const;

@@ -76,7 +76,8 @@ size_t weight_of(const Request& request) {
     }
   }
   if (const auto* supervision = std::get_if<Supervision>(&request.action))
-    bytes += supervision->exits.size() * sizeof(RankExit);
+    for (const RankExit& exit : supervision->exits)
+      bytes += sizeof(RankExit) + exit.processes.size() * sizeof(Run);
   return bytes;
 }
 

@@ -93,7 +93,10 @@ struct End {
   // By pset_end, whose callers go on to write their results. An operator's end with a status other
   // than 0 also cuts the wait for those short.
   bool by_program = false;
-  PSET_FIELDS(status, reason, by_program)
+  // An end by exits was judged at this epoch. It fails with PSET_CONFLICT at any other, and never
+  // cuts a provisional end short.
+  std::optional<Epoch> only_at;
+  PSET_FIELDS(status, reason, by_program, only_at)
 };
 
 // What would be lost with a supervisor (see job_status.hpp), in rising order.
@@ -109,7 +112,10 @@ struct RankExit {
   Label label;
   int32_t status = 0;  // 128 + the signal, if one killed it
   Index last_read;     // if it came as a spare, and its daemon saw it die: the last entry it read
-  PSET_FIELDS(label, status, last_read)
+  Runs processes;      // the ids under which it has attached
+  bool names_all = false;  // or else it had no daemon to ask, or is from before log format 7
+  int32_t stopped_by = 0;  // the signal after which it exited with 0, without having left
+  PSET_FIELDS(label, status, last_read, processes, names_all, stopped_by)
 };
 
 // A daemon's word for all of its node's supervisors. It may be repeated.

@@ -185,6 +185,7 @@ Variables variables_for(const Plan& plan, const World& world, const LocalRank& r
                       {"PSET_SETS", fmt::format("{}", fmt::join(rank.sets, ","))},
                       {"PSET_WORLD_FILE", world_file_in(folder)}});
   }
+  variables["PSET_SUPERVISED"] = fmt::format("{:016x}", plan.job.value);
   variables.merge(rank_variables(world, rank));
   variables.merge(root_variables(world));
   variables.merge(libpmi_variables(plan.libpmi));

@@ -1,5 +1,5 @@
 // What a rank's processes tell their launcher or their task's supervisor, one datagram each. All
-// but kCallsExit come from the preloaded library.
+// but kCallsExit and kMayAttach come from the preloaded library.
 #pragma once
 
 #include <sys/socket.h>
@@ -45,6 +45,7 @@ struct Report {
     kCallsExit,       // as kExits, but from libpset, and before other exit handlers have run
     kSuspectEnded,    // as kExits, of something that may have been the program
     kDropsLibrary,    // it starts a command without the preloaded library
+    kMayAttach,       // only to a task's supervisor: it has libpset; `value` 0 takes that back
     kAborts           // the sender is entering MPI_Abort
   };
 

@@ -27,11 +27,12 @@ enum class Standing : uint8_t {
 
 // An attachment, and the OS process that made it.
 struct Program {
-  int32_t pid = 0;
+  int32_t pid = 0;  // as the supervisor numbers them; 0 if unknown
   ProcessId process;
   Standing standing = Standing::kSpare;
   std::optional<int32_t> wait_status;  // once a wrapper has reaped it; Linux tells since 6.15
-  PSET_FIELDS(pid, process, standing, wait_status)
+  int32_t session = 0;                 // a wrapper may have given it one of its own
+  PSET_FIELDS(pid, process, standing, wait_status, session)
 };
 
 // A command that a supervisor runs without the launcher. The daemon fills in all but the first two.

@@ -9,7 +9,8 @@ std::vector<NodeId> LostSupervisors::find(Time now, const Directory& directory,
   std::vector<NodeId> lost;
   std::erase_if(missing_since_, [&](const auto& item) { return !missing.test(item.first); });
   (directory.job_status().awaited() - (voters - missing)).for_each([&](NodeId node) {
-    const Time since = missing_since_.try_emplace(node, now).first->second;
+    Time& since = missing_since_.try_emplace(node, now).first->second;
+    if (directory.held()) since = now;
     if (!voters.test(node) || !may_hold_results(directory, node) || now - since >= kPatience)
       lost.push_back(node);
   });

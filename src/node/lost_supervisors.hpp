@@ -11,7 +11,7 @@ namespace pset {
 class LostSupervisors {
  public:
   // Giving a node up fails the job, and no repair waits for it. So this is far above the
-  // ride-through.
+  // ride-through. Time under a hold does not count.
   static constexpr Duration kPatience = std::chrono::seconds(10);
 
   // `missing` are the voters that don't answer.

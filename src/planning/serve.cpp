@@ -80,8 +80,9 @@ class Server {
   [[nodiscard]] bool bears_on_pending_status(const Request& request) const {
     const auto* end = std::get_if<End>(&request.action);
     return directory_.job_status().is_pending() &&
-           (end ? end->status != 0 && !end->by_program
-                : std::holds_alternative<Supervision>(request.action));
+           (end ? end->status != 0 && !end->by_program && !end->only_at
+                : std::holds_alternative<Supervision>(request.action) ||
+                      std::holds_alternative<Hold>(request.action));
   }
 
   [[nodiscard]] Result<> check_author(const Request& request) const {
@@ -147,6 +148,8 @@ class Server {
 
   Result<> carry_out(const Request& request, const End& end) {
     if (Result<> checked = check_reason(end.reason); !checked) return checked;
+    if (end.only_at && end.only_at != directory_.view().epoch())
+      return fail(PSET_CONFLICT, "the job's sets have changed since its exits were judged");
     const JobStatus& status = directory_.job_status();
     std::optional<End> loss =
         end.by_program ? directory_.open_repairs().loss(request.seen) : std::nullopt;
@@ -181,7 +184,7 @@ class Server {
   }
 
   Result<> carry_out(const Request& /*request*/, const Hold& hold) {
-    if (directory_.held()) {
+    if (directory_.held() && !directory_.ended()) {
       state_.meetings.extend(moment_.now);
       state_.startup_due = kNever;
       batch_.unsettle();

@@ -1,4 +1,6 @@
 // What an operator can do to a running job: pset drain, dead, hold, release, retire and end.
+#include <thread>
+
 #include "cli/commands.hpp"
 #include "cli/commands/world.hpp"
 #include "cli/daemons.hpp"
@@ -9,6 +11,7 @@
 namespace pset::cli {
 namespace {
 
+constexpr Duration kLookInterval = std::chrono::milliseconds(250);
 constexpr const char* kNodesHelp = "By number (3, 0-15) or by host (nid[001-004])";
 constexpr const char* kForceHelp = "Even if that leaves a rank vacant or a set empty";
 
@@ -132,18 +135,37 @@ struct EndOptions {
   bool by_exits = false;
 };
 
+// A job in which a member works has not ended by exits.
+End await_end_by_exits(const std::filesystem::path& dir, admin::Status& status) {
+  for (bool told = false; !status.ending && !status.ended;) {
+    const ExitVerdict exits = judge_logged_exits(dir);
+    if (!exits.is_early) return exits.end(kAllHaveExited);
+    if (!std::exchange(told, true)) progress(kWaitingForMembers);
+    do {
+      std::this_thread::sleep_for(kLookInterval);
+      const JobId job = std::exchange(status, find_job(dir).status).job;
+      if (status.job != job) throw Failure(PSET_CONFLICT, "another job has taken {}", dir.string());
+    } while (!status.ending && !status.ended && current_time() < exits.judge_again_at);
+  }
+  return {};
+}
+
 int end(const Context& context, const EndOptions& options) {
   const Daemon daemon = find_job(context.dir);
   admin::Status status = daemon.status;
   End request = options.end;
-  if (options.by_exits && !status.ending && !status.ended)
-    request = {judge_logged_exits(context.dir).value_or(LoggedExits()).status, kAllHaveExited};
-  if (!status.ending || request.status != 0) {
+  while (true) {
+    if (options.by_exits) request = await_end_by_exits(context.dir, status);
+    if (request.status == 0 && (status.ending || (status.ended && !daemon.status.ended))) break;
     Result<admin::Status> after = call_patiently(daemon.dir, admin::Submit{request});
+    if (!after && after.error().status == PSET_CONFLICT && request.only_at) continue;
     // Every rank may run this command, and a failure of one that comes second would be the job's.
-    if (!after && after.error().status == PSET_ENDED && !status.ended && request.status == 0)
+    if (!after && after.error().status == PSET_ENDED && !status.ended &&
+        (request.status == 0 || request.only_at)) {
       after = admin::call(daemon.dir, admin::GetStatus{}).value_or(status);
+    }
     status = must(std::move(after));
+    break;
   }
   // Somebody else's end may have come first.
   const End ended = status.ended.value_or(status.ending.value_or(request));
@@ -183,7 +205,7 @@ void add_controls(Commands& commands) {
   ending.app.add_option("--reason", asked.reason, "For the log")->capture_default_str();
   ending.app
       .add_flag("--by-exits", ending.options.by_exits,
-                "Take the status from how each pset task exited")
+                "Wait until no member works, and go by the tasks' exits")
       ->excludes("--status", "--reason");
 }
 

@@ -121,7 +121,7 @@ int watch(const Context& context, const WatchOptions& options) {
   bool first = true;
   for (uint64_t shown = 0; shown < options.count;) {
     const Observer::Next next = observer.next(PSET_FOREVER);
-    if (next.ended && is_part_of_a_rank()) {
+    if (next.ended && is_part_of_a_rank(daemon.status.job)) {
       context.out.say({{"ending", *next.ended}}, "the job is ending, and waits for its processes");
       return kExitOk;
     }

@@ -16,6 +16,7 @@ namespace pset::cli {
 namespace {
 
 constexpr Duration kLookInterval = std::chrono::milliseconds(100);
+constexpr const char* kNoWorker = "no working process was attached";
 
 struct RunOptions {
   ClusterPlan cluster;
@@ -51,7 +52,7 @@ std::string obstacle(const Result<Daemon>& daemon, bool starting) {
   const admin::Status& status = daemon->status;
   if (!status.in_touch) return "there was no quorum";
   if (status.ending || status.ended || (starting && status.epoch == Epoch())) return "";
-  if (status.live <= status.spares) return "no working process was attached";
+  if (status.live <= status.spares) return kNoWorker;
   for (const StuckMeeting& stuck : status.stuck) {
     if (has_vacancy(*daemon, stuck.set)) {
       return fmt::format("{} had a vacant rank and no spare for it", to_text(stuck.set));
@@ -132,8 +133,11 @@ class Supervisor {
       note(exits, !ended);
       if (ended) return *ended;
       if (!looks) continue;
-      if (const std::optional<End> own = judge(); own && !submit(*own, options_.patience))
-        return logged_or(*own);
+      if (const std::optional<End> own = judge()) {
+        // After a conflict the job is judged again: a spare may have been given work.
+        const Result<> ended = submit(*own, options_.patience);
+        if (!ended && ended.error().status != PSET_CONFLICT) return logged_or(*own);
+      }
       look_at = current_time() + kLookInterval;
     }
   }
@@ -188,9 +192,18 @@ class Supervisor {
     return ranks;
   }
 
-  [[nodiscard]] int status() const {
-    if (options_.mpi) return std::max(first_failure_, 1);
-    return status_by_exits(state_, init_.layout, exits_, running_ranks());
+  [[nodiscard]] ExitVerdict verdict() const {
+    if (options_.mpi) return {.status = std::max(first_failure_, 1)};
+    return judge_exits(state_, init_.layout, exits_, running_ranks());
+  }
+
+  // Nothing while a member works that somebody else has started.
+  std::optional<End> end_by_exits(const char* reason) {
+    if (current_time() < judge_at_) return std::nullopt;
+    const ExitVerdict exits = verdict();
+    if (!exits.is_early) return exits.end(reason);
+    if (std::exchange(judge_at_, exits.judge_again_at) == Time()) progress(kWaitingForMembers);
+    return std::nullopt;
   }
 
   // How the job ends, if its program will never end it, or no majority can conclude it.
@@ -199,24 +212,29 @@ class Supervisor {
     // That daemon may not yet have the end for which the last rank has exited.
     const bool ending = tasks_.has_seen_end() || (daemon && daemon->status.ending);
     if (ending && !std::exchange(ending_, true)) children_.signal_all(SIGCONT);
-    if (running_.empty() && !ending_) return End{status(), kAllHaveExited};
+    const bool are_gone = running_.empty() && !ending_;
+    if (std::optional<End> end = are_gone ? end_by_exits(kAllHaveExited) : std::nullopt) return end;
     const bool starting = current_time() - launched_ < init_.layout.startup_limit;
     const std::string why = tasks_.is_writing() ? "" : obstacle(daemon, starting);
     if (note_obstacle(why) > options_.patience) {
-      const int code = ending_ ? kResultsLost : status();
-      if (code == 0) return End{0, kOnlySparesAreLeft};
-      return End{code, fmt::format("for {}, {}", format_duration(options_.patience), why)};
+      const ExitVerdict exits = ending_ ? ExitVerdict{.status = kResultsLost} : verdict();
+      if (exits.status == 0) return exits.end(kOnlySparesAreLeft);
+      const bool others_write = are_gone && why == kNoWorker && exits.is_early;
+      if (!others_write)
+        return End{exits.status,
+                   fmt::format("for {}, {}", format_duration(options_.patience), why)};
+      note_obstacle("");
     }
-    if (ending_) return std::nullopt;
+    if (ending_ || are_gone) return std::nullopt;
     if (options_.mpi || !daemon || daemon->status.live > daemon->status.spares ||
         running_.size() > daemon->status.spares) {
       working_ = current_time();
     }
     // A spare that has just been given a rank may not show as a member yet.
     if (current_time() - working_ <= std::chrono::seconds(1)) return std::nullopt;
-    // The count has those that an operator has added too.
-    if (are_spares(state_, init_.layout, running_ranks())) return End{status(), kOnlySparesAreLeft};
     working_ = current_time();
+    // The count has those that an operator has added too.
+    if (are_spares(state_, init_.layout, running_ranks())) return end_by_exits(kOnlySparesAreLeft);
     return std::nullopt;
   }
 
@@ -287,6 +305,7 @@ class Supervisor {
   bool ending_ = false;    // the job has had a provisional end
   bool warned_ = false;    // of the present obstacle
   Time launched_;
+  Time judge_at_;                 // when the exits are next judged
   std::optional<Time> hindered_;  // since when the job has had an obstacle
   Time working_;                  // when it last had more than idle spares
 };

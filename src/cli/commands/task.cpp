@@ -33,7 +33,7 @@ std::optional<int> await_exit(Children& children, Tasks& tasks, Duration grace) 
     try {
       tasks.pause(std::clamp(limit, now, now + kLongestPause) - now);
     } catch (const Interrupted& by) {
-      tasks.signal(by.signal);  // the program may save its state; the scheduler sets the limit
+      tasks.stop(by.signal);  // the program may save its state; the scheduler sets the limit
     }
   }
   return std::nullopt;
@@ -54,7 +54,7 @@ int task(const Context& context, const TaskOptions& options) {
   try {
     tasks.await_log(options.patience);
     tasks.start(0, {.arguments = context.program,
-                    .variables = {{"PSET_DIR", context.dir}, {"PSET_SUPERVISED", "1"}},
+                    .variables = {{"PSET_DIR", context.dir}},
                     .reads_input = true});
     const std::optional<int> status = await_exit(children, tasks, options.grace);
     if (!status) progress(fmt::format("stopping rank {}, which outlived the job", label.rank));

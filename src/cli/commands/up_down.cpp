@@ -1,10 +1,12 @@
 // pset up, pset down
 #include <thread>
 
+#include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
 #include "cli/run/local_cluster.hpp"
 #include "cli/words.hpp"
+#include "launch/plan.hpp"
 #include "storage/data_directory.hpp"
 
 namespace pset::cli {
@@ -48,6 +50,20 @@ class Run {
 
   [[nodiscard]] bool await_exits(Duration limit) const {
     return cli::await_exits(state_, limit) || !is_here();
+  }
+
+  // A job that has been ended gets the usual grace to write its results, and so to keep its 0.
+  void await_conclusion() const {
+    const auto is_ending = [this] {
+      const Result<Daemon> daemon = find_daemon(state_);
+      return daemon && daemon->status.ending && daemon->status.in_touch && is_here();
+    };
+    if (!is_ending()) return;
+    const Duration grace = launch::Policy().grace;
+    progress(fmt::format("the job has been ended; waiting up to {} for its processes to exit",
+                         format_duration(grace)));
+    for (const Time limit = current_time() + grace; current_time() < limit && is_ending();)
+      std::this_thread::sleep_for(kPollInterval);
   }
 
   // The launchers' grace is the limit.
@@ -94,6 +110,7 @@ int down(const Context& context, const NoOptions& /*options*/) {
   const Run run(state);
   const size_t running = run.daemons().size();
   run.signal(SIGCONT);
+  run.await_conclusion();
   // The daemon that is asked first may be just about to lose its seat.
   const Result<> ended = end_job(state, {}).or_else(
       [&](const Error&) { return run.is_here() ? end_job(state, kTimeForDisks) : Result<>(); });

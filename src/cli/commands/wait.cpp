@@ -57,7 +57,7 @@ struct Sight {
 
 // The final status waits for every rank, so a rank's own script must not wait for that.
 std::optional<End> end_in(const admin::Status& status) {
-  return status.ending && is_part_of_a_rank() ? status.ending : status.ended;
+  return status.ending && is_part_of_a_rank(status.job) ? status.ending : status.ended;
 }
 
 Stall stall_in(const admin::Status& status) {
@@ -86,15 +86,19 @@ Stall stall_in(const admin::Status& status) {
 }
 
 // Idle spares keep `srun` from returning, so a script can't end such a job as `pset run` does.
-// False if its tasks' exits don't explain the stall.
+// False if its tasks' exits don't explain the stall. A finished rank's vacancy is none.
 bool end_by_exits(const fs::path& dir, Hindrance hindrance) try {
   if (hindrance == Hindrance::kNone) return false;
-  const std::optional<LoggedExits> exits = judge_logged_exits(dir);
-  if (!exits) return false;
-  // With other nodes, another run may succeed.
-  if (exits->status != 0 && (hindrance == Hindrance::kVacancy || exits->ends_in_node_loss))
-    return false;
-  return submit_end(dir, {exits->status, kOnlySparesAreLeft}, kTimeForDisks, [] {}).has_value();
+  while (true) {
+    const ExitVerdict exits = judge_logged_exits(dir);
+    if (!exits.has_exits) return false;
+    if (exits.is_early) return exits.can_go_on;
+    // With other nodes, another run may succeed.
+    if (exits.status != 0 && (hindrance == Hindrance::kVacancy || exits.ends_in_node_loss))
+      return false;
+    const Result<> ended = submit_end(dir, exits.end(kOnlySparesAreLeft), kTimeForDisks, [] {});
+    if (ended || ended.error().status != PSET_CONFLICT) return ended.has_value();
+  }
 } catch (const Failure& failure) {
   return failure.status() == PSET_ENDED;
 }
@@ -153,8 +157,9 @@ class ClusterWatch {
         if (end && *end) return {*end};
         if (end && !followed_) followed_ = run;
         if (const Result<Daemon> daemon = end ? find_daemon(state) : tl::unexpected(end.error())) {
-          return {.end = is_part_of_a_rank() ? end_in(daemon->status) : std::nullopt,
-                  .stall = stall_in(daemon->status)};
+          return {
+              .end = is_part_of_a_rank(daemon->status.job) ? end_in(daemon->status) : std::nullopt,
+              .stall = stall_in(daemon->status)};
         }
         if (end || std::ranges::any_of(daemon_directories(state), has_daemon)) return {};
         return {.lost = end.error()};
@@ -340,8 +345,13 @@ class NodeWatch {
   Sight look_elsewhere(const std::optional<Error>& lost) {
     const std::vector<Address>& hosts = hosts_.empty() && note_ ? note_->some_hosts : hosts_;
     const std::vector<Address>& peers = job_ == JobId() ? hosts : peers_;
-    if (!remote_ && note_ && !peers.empty() && fs::exists(note_->key_file)) {
-      remote_.emplace(*note_, run(), peers, known_);
+    if (!remote_ && note_ && !peers.empty()) {
+      try {
+        remote_.emplace(*note_, run(), peers, known_);
+      } catch (const Failure& failure) {
+        // This node's address, or the key file, may be back at the next look.
+        if (!std::exchange(told_of_no_calls_, true)) progress(failure.what());
+      }
     }
     if (!remote_) {
       std::this_thread::sleep_for(kLookInterval);
@@ -352,7 +362,7 @@ class NodeWatch {
         remote_->watch(kLookInterval) && (remote_->has_job() || !finds_no_majority(hosts));
     // This node has missed that end, but it is older than this command all the same.
     const bool is_meant = meant_ != JobId() || sure_at_ == Time() || remote_->was_in_time() ||
-                          patience_ == Duration::zero() || is_part_of_a_rank();
+                          patience_ == Duration::zero() || is_part_of_a_rank(run());
     if (remote_->end() && !is_meant) {
       std::this_thread::sleep_for(kLookInterval);
       return {.lost = Error{PSET_CONFLICT, no_new_run(dir_, run()).what()}};
@@ -374,6 +384,7 @@ class NodeWatch {
   std::vector<Address> hosts_;  // those that its daemon was given, for as long as there is no job_
   Index known_;                 // no entry up to it ends the job
   LogStamp log_stamp_;
+  bool told_of_no_calls_ = false;
   std::optional<RemoteLog> remote_;
   std::optional<PortSurvey> survey_;
   std::optional<EmptyWatch> empty_;
@@ -403,10 +414,11 @@ int wait(const Context& context, const WaitOptions& options) {
   if (cluster) must(check_uncontested(context.dir, JobClaim::from_environment()));
   ClusterWatch nodes(context.dir);
   const JobId id = options.id != JobId() ? options.id : JobClaim::from_environment().run;
+  const bool in_rank = is_part_of_a_rank(id != JobId() ? id : run_id_in(context.dir));
   if (id != JobId()) {
     claim_run(id);
     await_run(context.dir, id, options.patience);
-  } else if (!is_part_of_a_rank()) {
+  } else if (!in_rank) {
     cluster ? nodes.await_next_run(options.patience)
             : await_successor(context.dir, options.patience);
   }
@@ -424,7 +436,7 @@ int wait(const Context& context, const WaitOptions& options) {
       must(check_uncontested(context.dir, JobClaim::from_environment()));
     }
     const Sight sight = cluster ? nodes.look() : node.look();
-    if (sight.end && is_part_of_a_rank()) return conclude(context.out, *sight.end);
+    if (sight.end && in_rank) return conclude(context.out, *sight.end);
     if (sight.end && !cluster) await_end_on_disk(context.dir);
     if (sight.end) return conclude(context.out, *sight.end);
     const Duration spent = std::min(current_time() - before, kLongestLook);

@@ -39,16 +39,23 @@ RemoteLog::RemoteLog(const JobNote& note, JobId job, std::vector<Address> peers,
     : job_(job), peers_(std::move(peers)), known_(known) {
   Identity self = must(launch::identity_in(note));
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
-  // A port that was free a moment ago may have been taken.
-  for (int tries = 1; !transport_; ++tries) {
-    self.address = with_free_port(self.address);
-    auto opened = Transport::open(&loop_, self, *this, counters_);
-    if (opened || tries == kPortsTried) transport_ = must(std::move(opened));
+  try {
+    // A port that was free a moment ago may have been taken.
+    for (int tries = 1; !transport_; ++tries) {
+      self.address = with_free_port(self.address);
+      auto opened = Transport::open(&loop_, self, *this, counters_);
+      if (opened || tries == kPortsTried) transport_ = must(std::move(opened));
+    }
+  } catch (const Failure&) {
+    close();
+    throw;
   }
   timer_ = make_handle(&loop_, this, uv_timer_init);
 }
 
-RemoteLog::~RemoteLog() {
+RemoteLog::~RemoteLog() { close(); }
+
+void RemoteLog::close() {
   transport_.reset();
   timer_.reset();
   uv_run(&loop_, UV_RUN_DEFAULT);

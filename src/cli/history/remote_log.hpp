@@ -31,6 +31,7 @@ class RemoteLog final : private Transport::Receiver {
   [[nodiscard]] bool was_in_time() const { return was_in_time_; }
 
  private:
+  void close();
   void on_message(Time now, Address from, std::string_view body) override;
   void on_link_lost(Time now, Address peer) override;
   void on_bad_input(Address /*from*/, const Error& /*error*/) override {}

@@ -104,8 +104,10 @@ const char* explain_unasked(const Change& change) {
 std::string explain_exits(const std::vector<RankExit>& exits) {
   std::vector<std::string> clauses;
   clauses.reserve(exits.size());
-  for (const RankExit& exit : exits)
-    clauses.push_back(fmt::format("rank {} exited with status {}", exit.label.rank, exit.status));
+  for (const RankExit& exit : exits) {
+    clauses.push_back(fmt::format("rank {} exited with status {}{}", exit.label.rank, exit.status,
+                                  exit.stopped_by != 0 ? " when it was told to stop" : ""));
+  }
   return list_some(clauses, "; ");
 }
 

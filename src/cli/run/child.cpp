@@ -39,7 +39,7 @@ std::filesystem::path program_beside_us(const std::string& name) {
 }
 
 Children::Children() {
-  const sigset_t blocked = launch::block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
+  const sigset_t blocked = launch::block_signals({SIGINT, SIGQUIT, SIGTERM, SIGHUP, SIGTSTP});
   signals_ = Descriptor(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
   if (!signals_) throw system_failure("watch for signals");
 }
@@ -65,6 +65,18 @@ pid_t Children::start(const Launch& launch, const std::filesystem::path& pid_fil
   std::ofstream(draft) << pid << '\n';
   std::filesystem::rename(draft, pid_file);
   return pid;
+}
+
+void Children::tie(pid_t group) {
+  if (ties_.size() > 2 * ties_kept_) {
+    std::erase_if(ties_,
+                  [](const auto& one) { return kill(-one.first, 0) != 0 && errno == ESRCH; });
+    ties_kept_ = ties_.size();
+  }
+  // A tie takes two descriptors, and thousands of ranks must leave some for the daemons' sockets.
+  if (group <= 1 || std::ssize(ties_) >= sysconf(_SC_OPEN_MAX) / 8) return;
+  if (auto made = launch::GroupTie::open({}); made && made->bind(group))
+    ties_.emplace(group, *std::move(made));
 }
 
 std::vector<Exit> Children::reap() {

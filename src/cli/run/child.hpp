@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "launch/group_ties.hpp"
 #include "launch/process.hpp"
 
 namespace pset::cli {
@@ -32,8 +33,8 @@ using launch::Exit;
 // Our child processes. Each leads a session of its own, so that a terminal's signals reach only us,
 // and whatever it has started ends with it.
 //
-// While this exists, SIGINT, SIGTERM, SIGHUP, SIGTSTP and launch::kWarnings are held back for
-// pause(). Make it before any thread.
+// While this exists, SIGINT, SIGQUIT, SIGTERM, SIGHUP, SIGTSTP and launch::kWarnings are held back
+// for pause(). Make it before any thread.
 class Children {
  public:
   Children();
@@ -52,6 +53,9 @@ class Children {
   // Its process group, unless it has been reaped.
   void signal(pid_t child, int signal) const;
   void signal_all(int signal) const;
+  // Has the kernel kill this process group when we go, however that comes about. Its signal for a
+  // parent's death reaches only our own children.
+  void tie(pid_t group);
   // Lets all of them run on after us.
   void release() { running_.clear(); }
 
@@ -68,6 +72,8 @@ class Children {
   std::set<pid_t> running_;
   std::set<pid_t> keep_leftovers_;
   std::vector<Exit> orphans_;
+  std::multimap<pid_t, launch::GroupTie> ties_;
+  size_t ties_kept_ = 0;  // when the empty groups' were last dropped
 };
 
 struct Interrupted {

@@ -33,7 +33,7 @@ ProgramExits::ProgramExits()
     : reports_(must(launch::Reports::open())),
       library_(open(library_path().c_str(), O_RDONLY | O_CLOEXEC)) {}
 
-void ProgramExits::prepare(launch::Variables& variables) const {
+void ProgramExits::prepare(size_t task, launch::Variables& variables) const {
   std::string path = library_path();
   if (!library_) throw Failure(PSET_SYSTEM_ERROR, "cannot read {}, which is part of pset", path);
   // $LD_PRELOAD can't hold a space or a colon, and ld.so expands a dollar sign.
@@ -41,7 +41,7 @@ void ProgramExits::prepare(launch::Variables& variables) const {
   variables["LD_PRELOAD"] = exported("LD_PRELOAD") + ":" + path;
   // Or else AddressSanitizer refuses to start behind a preloaded library.
   variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + exported("ASAN_OPTIONS");
-  variables[launch::kLauncherVariable] = reports_.setting(0, 0);
+  variables[launch::kLauncherVariable] = reports_.setting(task, 0);
   prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
 
@@ -49,6 +49,7 @@ bool ProgramExits::collect(const std::vector<launch::Exit>& orphans) {
   const auto reports = reports_.take();
   for (const auto& [sender, report] : reports) hear(sender, report);
   for (const launch::Exit& exit : orphans) processes_[exit.pid].reaped = exit;
+  settle_candidates();
   return !reports.empty() || !orphans.empty();
 }
 
@@ -56,6 +57,11 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
   using enum launch::Report::Kind;
   if (report.kind == kStarted) {
     processes_[sender] = {report.value, ++starts_, true};
+  } else if (report.kind == kMayAttach && report.value == 0) {
+    candidates_.erase(sender);
+  } else if (report.kind == kMayAttach) {
+    candidates_[sender] = report.position;
+    processes_[sender].reaped.reset();  // an earlier process had its id
   } else if (report.kind == kExecs) {
     processes_[sender].tells_exit = false;
   } else if (report.kind == kCallsExit && report.value == 0) {
@@ -68,6 +74,31 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
   } else if (report.kind == kReapedUnnamed) {
     note_unnamed(sender, report.value);
   }
+}
+
+void ProgramExits::settle_candidates() {
+  std::erase_if(candidates_, [this](const auto& candidate) {
+    const auto told = processes_.find(candidate.first);
+    if (told == processes_.end()) return true;
+    const Process& process = told->second;
+    const launch::Exit exit = process.reaped.value_or(process.foretold.value_or(launch::Exit()));
+    if (exit.status != 0) failures_.try_emplace(candidate.second, exit);
+    return process.reaped.has_value();
+  });
+}
+
+std::optional<launch::Exit> ProgramExits::first_failure_in(size_t task) const {
+  const auto found = failures_.find(task);
+  return found == failures_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool ProgramExits::has_any_vanished_in(size_t task) const {
+  return std::ranges::any_of(candidates_, [&](const auto& candidate) {
+    const auto told =
+        candidate.second == task ? processes_.find(candidate.first) : processes_.end();
+    return told != processes_.end() && told->second.tells_exit && !told->second.foretold &&
+           is_gone(candidate.first);
+  });
 }
 
 // The child of system() or popen() is a shell, which has told of its start. A parent may have
@@ -87,11 +118,11 @@ void ProgramExits::note_unnamed(pid_t parent, int wait_status) {
 
 void ProgramExits::match(const supervision::Rank& rank) {
   for (const supervision::Program& program : rank.programs) {
-    if (program.pid == rank.session) continue;  // our own child
+    if (program.pid <= 0 || program.pid == rank.session) continue;  // unknown, or our own child
     auto& [pidfd, gone] = matches_[program.process];
     if (gone.reaped) continue;
     const auto told = processes_.find(program.pid);
-    if (pidfd ? !is_reaped(pidfd) : getsid(program.pid) == rank.session) {
+    if (pidfd ? !is_reaped(pidfd) : getsid(program.pid) == program.session) {
       if (!pidfd) pidfd = pidfd_if_room(program.pid);
       if (told != processes_.end()) told->second.reaped.reset();  // an earlier process had its id
       continue;

@@ -19,7 +19,7 @@ class ProgramExits {
   ProgramExits();
 
   // Call it for each task before it starts.
-  void prepare(launch::Variables& variables) const;
+  void prepare(size_t task, launch::Variables& variables) const;
   // Readable when a wrapper has reaped something.
   [[nodiscard]] int descriptor() const { return reports_.descriptor(); }
 
@@ -31,6 +31,10 @@ class ProgramExits {
   // It has gone, and nothing shows how. Ask only once its parent
   // has gone too, since that may yet tell.
   [[nodiscard]] bool has_vanished(const supervision::Program& program) const;
+  // The first failure among the task's processes that have had libpset, attached or not.
+  [[nodiscard]] std::optional<launch::Exit> first_failure_in(size_t task) const;
+  // As has_vanished(), for any of those.
+  [[nodiscard]] bool has_any_vanished_in(size_t task) const;
 
   // A wrapper's loop may reap a child each second for a month. Drop those only after a match() with
   // ranks that daemons have described since, or else a short-lived program's exit could be lost.
@@ -55,12 +59,15 @@ class ProgramExits {
   };
 
   void hear(pid_t sender, const launch::Report& report);
+  void settle_candidates();
   void note_unnamed(pid_t parent, int wait_status);
 
   launch::Reports reports_;
   Descriptor library_;
   std::map<pid_t, Process> processes_;
   std::map<ProcessId, Match> matches_;
+  std::map<pid_t, size_t> candidates_;       // have libpset, and no known exit; with their tasks
+  std::map<size_t, launch::Exit> failures_;  // of those, by task
   uint64_t starts_ = 0;
   size_t kept_ = 0;  // by the last drop_unmatched()
 };

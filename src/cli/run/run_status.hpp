@@ -14,6 +14,8 @@ namespace pset::cli {
 // The reasons of such an end.
 constexpr const char* kAllHaveExited = "every process has exited";
 constexpr const char* kOnlySparesAreLeft = "only idle spares are left";
+// Why it is put off.
+constexpr const char* kWaitingForMembers = "waiting for the members that are still at work to exit";
 
 [[nodiscard]] inline bool is_by_exits(const End& end) {
   return !end.by_program && (end.reason == kAllHaveExited || end.reason == kOnlySparesAreLeft);
@@ -23,18 +25,27 @@ constexpr const char* kOnlySparesAreLeft = "only idle spares are left";
 [[nodiscard]] bool are_spares(const std::filesystem::path& state, const Layout& layout,
                               const std::set<uint32_t>& ranks);
 
-// 0 if some task exited with 0, and every rank of every set that can't shrink was finished, by the
-// process that it was launched as or by a spare in its place. One that has left the job but is
-// still `running` has not. Otherwise the first failure among `exits`, or 1.
-[[nodiscard]] int status_by_exits(const std::filesystem::path& state, const Layout& layout,
-                                  const std::vector<RankExit>& exits,
-                                  const std::set<uint32_t>& running);
-
-struct LoggedExits {
+// See places.hpp.
+struct ExitVerdict {
   int status = 1;
+  bool is_early = false;  // a member works, or an exit that may yet mend the status is to come
+  bool can_go_on = false;
+  bool has_exits = false;
   bool ends_in_node_loss = false;  // the last process to go went with its node
+  std::optional<Epoch> epoch;
+  Time judge_again_at;  // a long log takes long to read
+
+  [[nodiscard]] End end(const char* reason) const {
+    return {.status = status, .reason = reason, .only_at = epoch};
+  }
 };
-// The same for the exits that `pset task` has logged, if there are any.
-[[nodiscard]] std::optional<LoggedExits> judge_logged_exits(const std::filesystem::path& dir);
+
+// By the exits that `pset task` has logged. It throws if the log can't tell.
+[[nodiscard]] ExitVerdict judge_logged_exits(const std::filesystem::path& dir);
+// By those of `pset run` too, whose other ranks are `running`. If the log can't tell, every exit
+// counts.
+[[nodiscard]] ExitVerdict judge_exits(const std::filesystem::path& state, const Layout& layout,
+                                      const std::vector<RankExit>& exits,
+                                      const std::set<uint32_t>& running);
 
 }  // namespace pset::cli

@@ -31,11 +31,25 @@ bool speaks_for(const Rank& rank, const Program& program) {
   return program.standing >= Standing::kMember || &program == &rank.programs.back();
 }
 
-// A process id that is still in the rank's session can't be a stranger's.
+// We adopt orphans, so all that a task starts stays below us.
+bool is_below_us(pid_t pid) {
+  while (pid > 0 && pid != getpid()) pid = launch::state_of(pid).parent;
+  return pid > 0;
+}
+
+// Its id, and that of a session of its own, may have passed to a stranger.
+bool is_living(const Rank& rank, const Program& program) {
+  return program.pid > 0 && getsid(program.pid) == program.session &&
+         !launch::state_of(program.pid).dead &&
+         (program.session == rank.session || is_below_us(program.pid));
+}
+
 std::vector<pid_t> living_programs(const Rank& rank) {
   std::set<pid_t> pids;
-  for (const Program& program : rank.programs) pids.insert(program.pid);
-  return launch::living_in({{pids.begin(), pids.end()}}, {rank.session}).seen;
+  for (const Program& program : rank.programs) {
+    if (is_living(rank, program)) pids.insert(program.pid);
+  }
+  return {pids.begin(), pids.end()};
 }
 
 bool is_our_child(pid_t pid) {
@@ -53,14 +67,16 @@ Tasks::~Tasks() {
 
 void Tasks::add(const std::filesystem::path& dir, Label label) {
   launch::SupervisorLink& link = links_.try_emplace(dir, dir, Stake::kRanks).first->second;
-  tasks_.push_back({link, link.add_rank(label), launch::Leftovers(options_.linger)});
+  tasks_.push_back({link, link.add_rank(label), tasks_.size(), launch::Leftovers(options_.linger)});
 }
 
 pid_t Tasks::start(size_t number, Launch launch, const std::filesystem::path& pid_file) {
   Task& task = tasks_[number];
   launch.keeps_leftovers = true;
-  exits_.prepare(launch.variables);
+  launch.variables["PSET_SUPERVISED"] = to_text(task.link.notice().job);
+  exits_.prepare(number, launch.variables);
   const pid_t pid = children_.start(launch, pid_file);
+  children_.tie(pid);
   task.link.set_session(task.place, pid);
   exits_.collect({});  // earlier tasks' processes can't start while the socket is full
   return pid;
@@ -85,6 +101,10 @@ std::vector<RankExit> Tasks::serve() {
   std::vector<RankExit> over;
   for (Task& task : tasks_) {
     const std::vector<pid_t>& left = leftovers[task.rank().session];
+    // The daemon holds a stake for a spare that it has seen get a rank, until our next report.
+    const bool is_spare = task.rank().standing == Standing::kSpare;
+    if (std::exchange(task.is_spare, is_spare) && !is_spare) task.link.ask();
+    tie_programs(task);
     await_programs(task, left);
     // The program's parent may be among the leftovers, and reap it late.
     if (task.phase == Phase::kLingering && task.exit.status == 0) adopt_failure(task);
@@ -94,7 +114,7 @@ std::vector<RankExit> Tasks::serve() {
     if (task.phase == Phase::kLingering) linger(task, left, elapsed);
     if (task.phase == Phase::kLingering && left.empty()) {
       task.phase = Phase::kOver;
-      over.push_back({task.rank().label, task.exit.status, task.rank().last_read});
+      over.push_back(exit_of(task));
       if (options_.is_one_of_many) task.link.log_exit(over.back());
     }
     deliver_warnings(task);
@@ -109,17 +129,22 @@ std::vector<RankExit> Tasks::serve() {
 }
 
 std::map<pid_t, std::vector<pid_t>> Tasks::find_leftovers() const {
-  std::set<pid_t> sessions;
+  std::map<pid_t, pid_t> owners;  // of sessions; each is a task's first process
   for (const Task& task : tasks_) {
-    if (task.is_exiting()) sessions.insert(task.rank().session);
+    if (!task.is_exiting()) continue;
+    const Rank& rank = task.rank();
+    owners[rank.session] = rank.session;
+    for (const Program& program : rank.programs) {
+      if (program.session > 0) owners.try_emplace(program.session, rank.session);
+    }
   }
   std::map<pid_t, std::vector<pid_t>> leftovers;
-  if (sessions.empty()) return leftovers;
+  if (owners.empty()) return leftovers;
   for (const pid_t pid : launch::all_processes()) {
-    const pid_t session = getsid(pid);
+    const auto found = owners.find(getsid(pid));
+    if (found == owners.end() || (found->first != found->second && !is_below_us(pid))) continue;
     // A dead orphan counts until it is reaped, since only that gives its status.
-    if (sessions.contains(session) && (!launch::state_of(pid).dead || is_our_child(pid)))
-      leftovers[session].push_back(pid);
+    if (!launch::state_of(pid).dead || is_our_child(pid)) leftovers[found->second].push_back(pid);
   }
   return leftovers;
 }
@@ -135,6 +160,15 @@ void Tasks::collect_exits() {
     exits_.drop_unmatched();
 }
 
+void Tasks::tie_programs(Task& task) {
+  const Rank& rank = task.rank();
+  for (; task.tied < rank.programs.size(); ++task.tied) {
+    const Program& program = rank.programs[task.tied];
+    const pid_t group = getpgid(program.pid);
+    if (group != rank.session && is_living(rank, program)) children_.tie(group);
+  }
+}
+
 void Tasks::await_programs(Task& task, const std::vector<pid_t>& left) const {
   if (task.phase != Phase::kOrphaned && task.phase != Phase::kAsking) return;
   const Rank& rank = task.rank();
@@ -147,11 +181,19 @@ void Tasks::await_programs(Task& task, const std::vector<pid_t>& left) const {
   if (std::exchange(task.phase, Phase::kAsking) == Phase::kOrphaned) return link.ask();
   if (!link.is_current() && link.descriptor() >= 0 && link.out_of_touch_for() < kTimeToAnswer)
     return;
+  task.knows_programs = link.is_current();
   adopt_failure(task);
   task.phase = Phase::kLingering;
 }
 
 void Tasks::adopt_failure(Task& task) const {
+  if (task.rank().programs.empty() && task.exit.status == 0 && !options_.trust_wrapper) {
+    task.exit = exits_.first_failure_in(task.number).value_or(task.exit);
+    if (task.exit.status == 0) return;
+    progress(fmt::format("{}: its program {} before it had attached", name_of(task.rank()),
+                         task.exit.describe()));
+    task.is_judged = false;
+  }
   for (const Program& program : task.rank().programs) {
     const Exit exit = exits_.of(program).value_or(Exit());
     if (!speaks_for(task.rank(), program) || exit.status == 0) continue;
@@ -161,20 +203,37 @@ void Tasks::adopt_failure(Task& task) const {
 }
 
 void Tasks::adopt_vanishing(Task& task) const {
-  for (const Program& program : task.rank().programs) {
-    if (task.exit.status != 0 || !speaks_for(task.rank(), program) || !exits_.has_vanished(program))
-      continue;
-    progress(fmt::format("{}: {}", name_of(task.rank()), launch::kUnseenExit));
-    task.exit.status = kResultsLost;
-    task.has_vanished = true;
-    task.is_judged = false;
-  }
+  const Rank& rank = task.rank();
+  const auto has_vanished = [&](const Program& program) {
+    return speaks_for(rank, program) && exits_.has_vanished(program);
+  };
+  const bool is_unseen = rank.programs.empty() ? exits_.has_any_vanished_in(task.number)
+                                               : std::ranges::any_of(rank.programs, has_vanished);
+  if (task.exit.status != 0 || !is_unseen) return;
+  progress(fmt::format("{}: {}", name_of(rank), launch::kUnseenExit));
+  task.exit.status = kResultsLost;
+  task.has_vanished = true;
+  task.is_judged = false;
 }
 
 std::optional<int> Tasks::program_status(const Task& task) const {
   const std::vector<Program>& programs = task.rank().programs;
   const std::optional<Exit> exit = programs.empty() ? std::nullopt : exits_.of(programs.back());
   return exit ? std::optional(exit->status) : std::nullopt;
+}
+
+RankExit Tasks::exit_of(const Task& task) const {
+  const Rank& rank = task.rank();
+  RankExit exit{rank.label, task.exit.status, rank.last_read};
+  for (const Program& program : rank.programs) {
+    // A later program's success is not that of one which had failed before it.
+    if (exit.status != 0 || exits_.of(program).value_or(Exit()).status == 0)
+      append(exit.processes, program.process.value);
+  }
+  exit.names_all = task.knows_programs;
+  if (exit.status == 0 && rank.standing != Standing::kLeft && !task.link.notice().ended)
+    exit.stopped_by = task.stopped_by;
+  return exit;
 }
 
 void Tasks::linger(Task& task, const std::vector<pid_t>& left, Duration elapsed) const {
@@ -272,14 +331,15 @@ int Tasks::pause(Duration limit) {
   return warning;
 }
 
-void Tasks::signal(int number) const {
-  for (const Task& task : tasks_) {
+void Tasks::stop(int signal) {
+  for (Task& task : tasks_) {
+    if (task.stopped_by == 0) task.stopped_by = signal;
     if (task.phase > Phase::kOrphaned || task.rank().session <= 0) continue;
     const std::vector<pid_t> programs = living_programs(task.rank());
     if (programs.empty() || options_.warn_wrapper) {
-      kill(-task.rank().session, number);
+      kill(-task.rank().session, signal);
     } else {
-      for (const pid_t pid : programs) kill(pid, number);
+      for (const pid_t pid : programs) kill(pid, signal);
     }
   }
 }

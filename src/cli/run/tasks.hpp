@@ -45,8 +45,9 @@ class Tasks {
   // Call it only while no task runs.
   void await_log(Duration patience);
 
-  // To each task's programs, or else to its process group.
-  void signal(int number) const;
+  // Sends it to each task's programs, or else to its process group. An exit with 0 then finishes no
+  // rank, unless the program has left.
+  void stop(int signal);
 
   // Some task has given up its place, or outlived a provisional end, and may be writing its
   // results.
@@ -62,18 +63,23 @@ class Tasks {
     kRunning,    // or yet to start
     kOrphaned,   // a wrapper has exited with 0, and its program runs on
     kAsking,     // the daemon, how the program exited
-    kLingering,  // until nothing is left in its session
+    kLingering,  // until nothing is left in its session, or its programs'
     kOver
   };
   struct Task {
     launch::SupervisorLink& link;
     size_t place;  // among the link's ranks
+    size_t number;
     launch::Leftovers leftovers;
     Phase phase = Phase::kRunning;
     Exit exit;
-    bool has_vanished = false;  // its program, so `exit` is not a real one
-    bool is_judged = false;     // it is settled whether the exit counts
-    std::set<int> warnings;     // for which it has had no handler yet
+    bool is_spare = false;
+    bool has_vanished = false;    // its program, so `exit` is not a real one
+    bool is_judged = false;       // it is settled whether the exit counts
+    bool knows_programs = false;  // the daemon has named them since the exit
+    int stopped_by = 0;           // a signal
+    size_t tied = 0;              // so many of its programs die with us
+    std::set<int> warnings;       // for which it has had no handler yet
 
     [[nodiscard]] const supervision::Rank& rank() const { return link.ranks()[place]; }
     [[nodiscard]] bool is_exiting() const {
@@ -83,6 +89,7 @@ class Tasks {
 
   [[nodiscard]] std::map<pid_t, std::vector<pid_t>> find_leftovers() const;
   void collect_exits();
+  void tie_programs(Task& task);
   void await_programs(Task& task, const std::vector<pid_t>& left) const;
   void adopt_failure(Task& task) const;
   void adopt_vanishing(Task& task) const;
@@ -90,6 +97,7 @@ class Tasks {
   void judge(Task& task) const;
   // Of its last program, once that is reaped. A wrapper may go on to copy the results.
   [[nodiscard]] std::optional<int> program_status(const Task& task) const;
+  [[nodiscard]] RankExit exit_of(const Task& task) const;
   [[nodiscard]] Stake stake_of(const Task& task) const;
   void deliver_warnings(Task& task) const;
   void tell_of_waiting(Duration elapsed);

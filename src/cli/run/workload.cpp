@@ -29,8 +29,7 @@ Workload ranks_for(const Venue& venue, const Layout& layout, uint32_t spares,
          {.arguments = program,
           .variables = {{"PSET_DIR", node_directory(venue.state, rank % venue.nodes)},
                         {"PSET_RANK", std::to_string(rank)},
-                        {"PSET_LAUNCH", "0"},
-                        {"PSET_SUPERVISED", "1"}}},
+                        {"PSET_LAUNCH", "0"}}},
          venue.state / fmt::format("rank{}.pid", rank),
          rank});
   }

@@ -23,6 +23,16 @@ int32_t status_after_end(Job& job, Epoch seen) {
 
 int32_t status_after_end(Job& job) { return status_after_end(job, job.view().epoch()); }
 
+TEST(EndByExits, IsRefusedOnceASpareHasBeenGivenARank) {
+  Job job(kCoupled, 7);
+  const Epoch judged = job.view().epoch();
+  job.kill({3});
+  std::ignore = job.ask(End{.status = 1, .only_at = judged});
+  EXPECT_FALSE(job.directory.ended());
+  EXPECT_THAT(job.ask(End{.status = 1, .only_at = job.view().epoch()}), IsOk());
+  EXPECT_TRUE(job.directory.ended());
+}
+
 TEST(EndAfterALoss, LacksResultsThoughASpareHasTheRank) {
   for (const uint32_t processes : {6U, 7U}) {
     for (const Cause cause : {Cause::kCrashed, Cause::kNodeSilent, Cause::kDrained}) {
