@@ -240,9 +240,7 @@ bool is_left_in_doubt(const Session& session, const OpenCall& open) {
   return reason != PSET_ENDED || session.behind();
 }
 
-}  // namespace
-
-std::optional<Answer> judge(const Session& session, const OpenCall& open, Time now) {
+MaybeAnswer judge_last_request(const Session& session, const OpenCall& open, Time now) {
   if (open.immediate) return open.immediate;
   if (open.attachment->state == State::kClosed) return Outlook{session, open}.after_detachment();
   if (MaybeAnswer verdict = Outlook{session, open}.at_hand()) {
@@ -256,6 +254,16 @@ std::optional<Answer> judge(const Session& session, const OpenCall& open, Time n
   }
   if (now < give_up_time(session, open)) return std::nullopt;
   return excuse(session, open, now);
+}
+
+}  // namespace
+
+// A commit that has once taken effect is never said to have failed: pset_set_committed may give it.
+std::optional<Answer> judge(const Session& session, const OpenCall& open, Time now) {
+  MaybeAnswer answer = judge_last_request(session, open, now);
+  if (!answer || !open.earlier) return answer;
+  if (open.immediate || open.submission->outcome || answer->status == PSET_ENDED) return Answer{};
+  return unknown_fate("a meeting has lowered the value since the first try");
 }
 
 bool needs_own_request(const Session& session, const OpenCall& open) {

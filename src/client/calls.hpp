@@ -118,7 +118,8 @@ struct OpenCall {
   ProcessId caller;                 // the attachment's id at the start
   std::optional<Answer> immediate;  // its fate, if that was clear at the start
   SubmissionPointer submission;
-  uint64_t ask = 0;  // a commit has one only if it repeats an earlier call's request
+  SubmissionPointer earlier;  // a commit that took effect, and that `submission` makes again
+  uint64_t ask = 0;           // a commit has one only if it repeats an earlier call's request
   uint64_t recall = 0;
   const std::string* meeting_name = nullptr;  // into `call`, if it waits for a meeting
   // It waits for no version, and its caller, who checks, has not been told of one. If it gives a

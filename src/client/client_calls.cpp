@@ -179,11 +179,18 @@ void Client::retry(OpenCall& open, const Submission::Action& action) {
 
 void Client::follow_up(Time now, OpenCall& open) {
   if (open.attachment->state == State::kClosed || !needs_own_request(session_, open)) return;
-  let_go(open, true);
+  const SubmissionPointer settled = open.submission;
+  const bool undercut = std::holds_alternative<CommitCall>(open.call) && settled->has_succeeded();
+  let_go(open, !undercut);
   open.submission = nullptr;
   open.ask = 0;
   open.started = std::min(now, open.deadline);
-  begin(open);
+  if (undercut) {
+    open.earlier = open.attachment->retries.take_up(settled->request.action);
+    pursue(open, resume(open.earlier->again, settled->request.action));
+  } else {
+    begin(open);
+  }
   stirred_ = true;
 }
 
@@ -328,6 +335,8 @@ void Client::end_call(CallId id, pset_status status) {
       status == PSET_TIMED_OUT || status == PSET_UNREACHABLE || status == PSET_UNKNOWN;
   if (open.recall != 0) session_.queries.forget(open.recall);
   if (open.submission) let_go(open, open.submission->outcome && !gave_up);
+  if (open.earlier)
+    open.attachment->retries.put_down(open.earlier, !gave_up, session_.replica.view());
   if (!open.meeting_name) return;
   Attendance& attendance = open.attachment->attendance;
   stirred_ = stirred_ || attendance.met_before(session_.replica.view().epoch());

@@ -25,10 +25,11 @@ struct Submission {
   [[nodiscard]] bool may_take_effect() const { return exposures > 0 && !has_failed(); }
 
   Request request;
-  std::optional<ProcessId> author;  // who made the first call; it stays, even after a failure
-  std::optional<Result<>> outcome;  // as the log shows it
-  ViewPointer view;                 // that a publish has made
-  Duration timeout{};               // of the last call; 0 if it has none
+  std::optional<ProcessId> author;    // who made the first call; it stays, even after a failure
+  std::optional<Result<>> outcome;    // as the log shows it
+  ViewPointer view;                   // that a publish has made
+  Duration timeout{};                 // of the last call; 0 if it has none
+  std::shared_ptr<Submission> again;  // of a commit whose value was lowered after it took effect
   uint32_t callers = 0;
   uint32_t attempt = 0;
   uint32_t exposures = 0;  // attempts that may have reached a coordinator

@@ -250,3 +250,17 @@ def test_an_attach_that_is_short_of_descriptors_says_so(make_cluster):
     for free in range(16):
         rank = cluster.start_rank(0, 0, [sys.executable, "-c", SHORT_OF_FILES, free])
         assert rank.wait(PATIENCE_S) == 0, free
+
+
+@pytest.mark.parametrize("superseded", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a current version can commit afresh"))])
+def test_a_repeated_commit_that_succeeds_is_what_spares_get(make_cluster, superseded):
+    cluster = make_cluster().up(1, ONE)
+    with pset.attach(cluster.node(0), rank=0) as me:
+        world = me.rebuild("world", 5).set
+        with me.commit_start("world", 1, 10):
+            eventually(lambda: me.meet(world, 5).set.committed == 10)
+        if superseded:
+            me.rebuild("world", 5, newer_than=1)
+        me.commit("world", 1, 10)
+        assert me.rebuild("world").value == 10

@@ -142,8 +142,16 @@ void AnswerChecker::check_failed(RequestId request, pset_status said) const {
           static_cast<int>(said));
 }
 
-// At some moment of the call, spares would have been given that value or a greater one.
+// At some moment of the call, spares would have been given that value or a greater one. A repeat
+// that could not commit afresh tells only of its first try.
 void AnswerChecker::check_commit(const Keep& keep, const Question& question) const {
+  const SetModel::SetVersion& version = truth_.committed(keep.set);
+  require(version.last_commit >= keep.value, "a commit of {} succeeded, but never took effect",
+          keep.value);
+  const bool refused = version.gone <= truth_.epoch() || version.last_commit > keep.value ||
+                       !truth_.live(question.asker) || truth_.ended() ||
+                       cluster_.was_retired(machine_);
+  if (refused) return;
   const auto since = truth_.values(keep.set.name).subspan(std::max<size_t>(question.values, 1) - 1);
   require(std::ranges::any_of(since, [&](int64_t value) { return value >= keep.value; }),
           "a commit of {} succeeded, but spares would get an older value", keep.value);

@@ -100,6 +100,7 @@ void SetModel::keep(const Keep& kept) {
   require(current(name) && version == last_version(name),
           "a value was kept for {}@{}, which was superseded", name, version.value);
   values_[name].push_back(kept.value);
+  sets_[name].back().last_commit = kept.value;
 }
 
 std::span<const int64_t> SetModel::values(const std::string& name) const {

@@ -28,6 +28,7 @@ class SetModel {
     pset_repair repair = PSET_REPAIR_REPLACE;
     std::vector<std::string> parents;
     std::vector<Meeting> meetings;
+    int64_t last_commit = INT64_MIN;
   };
 
   struct Fate {

@@ -129,11 +129,16 @@ TEST_F(Sequel, ARepeatedCommitIsMadeAfreshIfAMeetingHasLoweredTheValue) {
   EXPECT_EQ(status(repeat), PSET_OK);
 }
 
-TEST_F(Sequel, ARepeatedCommitFailsIfItsValueWasLoweredAndItsVersionIsGone) {
+TEST_F(Sequel, ARepeatedCommitThatTookEffectIsNeverSaidToHaveFailed) {
   commit_untold(10);
   client.learn(entry(meeting(5)));
   client.learn(entry(version(2)));
-  EXPECT_EQ(status_at_desk(start(commit(10))), PSET_SUPERSEDED);
+  const CallId cut_off = start(commit(10));
+  const Submit submit = sent<Submit>().at(0);
+  client.receive(now, Refused{submit.request.id, submit.attempt});
+  EXPECT_EQ(status(cut_off), PSET_UNKNOWN);
+  EXPECT_EQ(status_at_desk(start(commit(10))), PSET_OK);
+  EXPECT_EQ(status_at_desk(start(commit(10))), PSET_SUPERSEDED);  // this is a new one
 }
 
 TEST_F(Sequel, ARepeatedCommitDoesNotLowerAGreaterValue) {
