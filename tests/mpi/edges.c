@@ -186,6 +186,29 @@ static void short_sends_after_the_revocation(void) {
          "a persistent send succeeded");
 }
 
+static void* revoke_soon(void* nothing) {
+  usleep(random() % 30000);
+  MPIX_Comm_revoke(comms[0]);
+  pset_request* request = NULL;
+  pset_rebuild_start(me, "coupled", 0, pset_set_version(whole), 0, &request);
+  pset_finish(request, NULL);
+  return nothing;
+}
+
+static void windows_amid_versions(void) {
+  for (int turn = 0; turn < 400; ++turn) {
+    pthread_t thread;
+    if (rank == 0) pthread_create(&thread, NULL, revoke_soon, NULL);
+    MPI_Win window = MPI_WIN_NULL;
+    void* base = NULL;
+    while (!MPI_Win_allocate_shared(4096, 1, MPI_INFO_NULL, comms[0], (void*)&base, &window) &&
+           !MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN) && !MPI_Win_free(&window))
+      continue;
+    if (rank == 0) pthread_join(thread, NULL);
+    rebuild();
+  }
+}
+
 int main(int argc, char** argv) {
   const char* names[] = {"coupled", "ocean:atmosphere"};
   if (argc != 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
@@ -206,6 +229,7 @@ int main(int argc, char** argv) {
   if (strcmp(play, "file_without_room") == 0) file_without_room();
   if (strcmp(play, "close") == 0) close_without_a_rank();
   if (strcmp(play, "short_sends") == 0) short_sends_after_the_revocation();
+  if (strcmp(play, "window") == 0) windows_amid_versions();
   if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
   if (strcmp(play, "finalize") == 0) expect(MPI_Finalize() == MPI_SUCCESS, "MPI_Finalize failed");

@@ -1,9 +1,12 @@
 """Calls that plain Open MPI gets wrong at a fault, or beside a poll. The plays are in edges.c."""
 
+import fcntl
+import signal
 import sys
+from pathlib import Path
 
 import pytest
-from harness import BIN, ROOT
+from harness import BIN, ROOT, eventually
 
 sys.path.append(str(ROOT / "tests/mpi"))
 import mpi_job  # noqa: E402
@@ -52,6 +55,10 @@ def test_a_short_send_fails_on_a_revoked_communicator():
     play("short_sends")
 
 
+def test_a_new_version_in_the_making_of_a_shared_window_is_an_error():
+    play("window")
+
+
 def test_mpi_finalize_does_not_wait_for_ranks_that_never_were():
     play("finalize")
 
@@ -61,3 +68,28 @@ def test_a_message_on_the_world_ends_the_job_with_the_reason():
         job.start([BIN / "mpi-edges", "world"], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT)
         assert job.await_exit() == 70
         assert job.find("MPI_COMM_WORLD can't carry messages") and not job.find("^done")
+
+
+class StillWaits(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StillWaits, reason="a revocation does not end F_SETLKW")
+def test_a_new_version_ends_a_wait_for_a_files_lock(monkeypatch):
+    """This process stands for a stopped rank that holds the lock."""
+    monkeypatch.setenv("OMPI_MCA_fs_ufs_lock_algorithm", "2")  # as on NFS
+    with mpi_job.MpiJob() as job, (job.folder / "data").open("w") as data:
+        fcntl.lockf(data, fcntl.LOCK_EX)
+        inode = f":{(job.folder / 'data').stat().st_ino} "
+
+        def waiting():
+            locks = Path("/proc/locks").read_text().splitlines()
+            return sum("->" in line and inode in line for line in locks)
+        job.start([BIN / "mpi-edges", "file_with_hole"], 6, mpi_job.SMALL_LAYOUT)
+        eventually(lambda: waiting() == 6)
+        job.send(5, signal.SIGKILL)
+        job.await_lines("replacing this node's ranks")
+        try:
+            eventually(lambda: not any(waiting() for _ in range(5)), 3)  # a read may skip lines
+        except AssertionError as failure:
+            raise StillWaits from failure

@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from harness import BIN, ROOT, eventually, is_running
@@ -137,3 +138,19 @@ def test_a_spare_node_whose_ranks_keep_crashing_only_leaves(play, trouble, statu
     job.await_lines("^in coupled@1", 6)
     job.pset("end")
     assert job.await_exit() == 0
+
+
+class EvictedAsFrozen(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=EvictedAsFrozen,
+                   reason="the daemon takes pset's own stop for a freeze")
+def test_ranks_keep_their_places_while_their_launcher_is_starved(play):
+    job = play("run", "true", init=["--process-timeout", "2s"])
+    job.await_lines("^in coupled@1", 6)
+    job.launchers[1].send_signal(signal.SIGSTOP)
+    for _ in range(100):
+        time.sleep(0.2)
+        if "froze" in job.pset("log", "--all").stdout:
+            raise EvictedAsFrozen
