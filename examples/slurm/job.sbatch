@@ -43,11 +43,11 @@ daemon() {
     sleep 0.1 # if that was Slurm, it kills this script next, and would miss a new daemon
   done
   if ! is_keeper; then
-    ! stands_in || save || true
+    if stands_in && save; then choose || true; fi
     return
   fi
   kill -KILL $! 2>/dev/null || true
-  save || true
+  if save; then choose || true; fi
   trap - TERM
   while watch; do sleep 10; done # the script may be lost, and then nothing else would end this job
 }
@@ -68,27 +68,25 @@ epilog() { # after the daemon, however that ends
   is_ours || return 0
   readlink -z "$PSET_DIR"/launch-* | xargs -0 rm -rf || true
   if ! is_keeper || save; then rm -rf "$PSET_DIR"; fi
+  choose || true
 }
 
-save() { # a log and its archive go together, so one link picks both
-  local copy=$shared/saved.$SLURMD_NODENAME best
-  is_ours && [[ -e $PSET_DIR/log ]] || return 0
-  if ! cmp -s {"$PSET_DIR","$copy"}/log; then
-    mkdir -p "$copy" && cp -p "$PSET_DIR/log" "$copy/new" &&
-      find "$PSET_DIR" -maxdepth 1 -name archive -exec cp -pt "$copy" {} + &&
-      mv "$copy"/{new,log} || return
-  fi
+save() {
+  local copy=$shared/saved.$SLURMD_NODENAME
+  is_ours && [[ -e $PSET_DIR/log ]] && ! cmp -s {"$PSET_DIR","$copy"}/log || return 0
+  mkdir -p "$copy" && cp -p "$PSET_DIR/log" "$copy/new" &&
+    find "$PSET_DIR" -maxdepth 1 -name archive -exec cp -pt "$copy" {} + &&
+    mv "$copy"/{new,log}
+}
+
+choose() ( # a log and its archive go together, so one link picks both
+  cd "$shared" && [[ -e saved.$SLURMD_NODENAME/log ]] || return
+  ln -sf saved/{log,archive} .
   # Other nodes choose at the same time, so whoever moves the link looks again.
-  until best=$(best_copy) && [[ $shared/saved -ef $shared/$best ]]; do
-    ln -sfn "$best" "$shared/saved" || return
-  done
-  ln -sf saved/{log,archive} "$shared" || true
-}
+  until best=$(longest_history) && [[ saved -ef $best ]]; do ln -sfn "$best" saved || return; done
+)
 
-best_copy() { # the first that has the job's end, or else the one with the last event
-  local log
-  cd "$shared"
-  for log in saved.*/log; do if end_in "${log%/*}"; then echo "${log%/*}" && return; fi; done
+longest_history() {
   for log in saved.*/log; do
     echo "${log%/*} $(pset log --dir "${log%/*}" --all --last 1 --json 2>/dev/null | grep -oP '"index":\K\d+')"
   done | sort --key 2n | awk 'END { print $1 }'

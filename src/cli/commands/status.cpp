@@ -48,8 +48,12 @@ class Sets {
     if (daemon.status.epoch == Epoch() || daemon.status.ended || daemon.status.ending ||
         daemon.status.unsure)
       return;
-    observer_ = std::make_unique<Observer>(daemon);
-    view_ = observer_->next(1000).view;
+    try {
+      observer_ = std::make_unique<Observer>(daemon);
+      view_ = observer_->next(1000).view;
+    } catch (const Failure& failure) {
+      if (failure.status() != PSET_ENDED) throw;  // the end may have come since the daemon answered
+    }
   }
 
   [[nodiscard]] Json summaries() const { return view_ ? summaries_of(*view_) : Json::array(); }
