@@ -42,6 +42,7 @@ So there a warning goes to the handler, and is given once more if the program re
 
 ## What can't be told from outside
 
+[Several of these answers have since changed](one-verdict.md).
 Each line has two runs that look the same to the launcher, and need different answers. A second reader agreed, but for three parts. A kill behind `system()` and a static MPI
 under `env -i` could be told, and now are. So is [a model that can't be loaded](bugs/unloadable-model-gives-0.md). [The rest are argued here](bugs/limits-of-the-launcher.md).
 

@@ -2,6 +2,7 @@
 
 Each case has a twin that looks the same to all that pset can see, and needs the other answer.
 [Seven more](../the-launchers-rules.md#what-cant-be-told-from-outside) are with the rules.
+The first four [no longer end with 0](../one-verdict.md), with the exceptions given there.
 
 | Case | Why no fix is possible |
 | --- | --- |

@@ -1,0 +1,35 @@
+# One verdict for each rank
+
+Five sources tell of a rank: its warden, the preloaded library, PMI, pidfds and `/proc`. They overwrote a few flags that described
+one program, and three classes drew conclusions from those. Each new kind of wrapper needed another branch.
+
+Now `RankProgram` only gathers a record for each process, and `judge()` is a pure function of those records, for both kinds of world.
+The first failure is the rank's, and 0 needs a known clean end of every program.
+
+## Twins
+
+[The earlier rule](the-launchers-rules.md#what-cant-be-told-from-outside) gave 0 where two runs look alike. Now the job fails and names
+`--trust-wrapper`, since a false failure is seen and mended once, while a false 0 lets a workflow go on without results.
+
+| Run that must fail | Its sound twin, which needs the flag |
+| --- | --- |
+| `./model; ./post`, where the model fails before `MPI_Init` | A trial run that may fail, and then the real one |
+| `./model; echo done`, where the model is missing | A script that ends by trying a tool |
+| `setsid sh -c 'sleep 600; ./model' &` | A detached monitor, in a job without MPI |
+| A kill behind a static wrapper, before Linux 6.15 | A Go program's exit there |
+
+These still get the wrapper's status, since their twins are everyday jobs.
+
+| Run that should fail | Its twin |
+| --- | --- |
+| `model; echo done` under dash, with no `model` on `PATH` | `command -v model`. Dash starts no process for either, and makes the same calls of `stat` |
+| A Python wrapper catches the error for a missing model | PyTorch probing for `nvcc` |
+| `./model; ./post`, where the model is missing and `post` runs MPI | `module load x; ./model` on a node without modules |
+| A script fails before it loads MPI, behind a wrapper that drops its status | A job without MPI that tolerates a failed `grep` |
+
+## What failed
+
+- **Failing every world without MPI** would break `pset launch -- hostname` and PyTorch. Not built.
+- **Judging only the last caller of `MPI_Init`.** The crossed system test showed a program that left MPI with 0, hidden by the next one's start. Each caller now needs a finalization of its own.
+- **Telling helpers by a look at their parent.** A launcher that lags finds the parent gone. The order of the reports decides instead: what began before a caller's last word was its helper.
+- **Giving the status of `system()` to whichever program had gone.** That was once the very program that had called it.
