@@ -14,7 +14,7 @@ The first failure is the rank's, and 0 needs a known clean end of every program.
 | Run that must fail | Its sound twin, which needs the flag |
 | --- | --- |
 | `./model; ./post`, where the model fails before `MPI_Init` | A trial run that may fail, and then the real one |
-| `./model; echo done`, where the model is missing | A script that ends by trying a tool |
+| `./model; echo done`, where the model is missing | A script that tries an optional file |
 | `setsid sh -c 'sleep 600; ./model' &` | A detached monitor, in a job without MPI |
 | A kill behind a static wrapper, before Linux 6.15 | A Go program's exit there |
 
@@ -22,9 +22,8 @@ These still get the wrapper's status, since their twins are everyday jobs.
 
 | Run that should fail | Its twin |
 | --- | --- |
-| `model; echo done` under dash, with no `model` on `PATH` | `command -v model`. Dash starts no process for either, and makes the same calls of `stat` |
 | A Python wrapper catches the error for a missing model | PyTorch probing for `nvcc` |
-| `./model; ./post`, where the model is missing and `post` runs MPI | `module load x; ./model` on a node without modules |
+| `model; ./post`, where the model is not on `PATH` and `post` runs MPI | `module load x; ./model` on a node without modules |
 | A script fails before it loads MPI, behind a wrapper that drops its status | A job without MPI that tolerates a failed `grep` |
 
 ## What failed
@@ -33,3 +32,4 @@ These still get the wrapper's status, since their twins are everyday jobs.
 - **Judging only the last caller of `MPI_Init`.** The crossed system test showed a program that left MPI with 0, hidden by the next one's start. Each caller now needs a finalization of its own.
 - **Telling helpers by a look at their parent.** A launcher that lags finds the parent gone. The order of the reports decides instead: what began before a caller's last word was its helper.
 - **Giving the status of `system()` to whichever program had gone.** That was once the very program that had called it.
+- **Counting every shell's missing command, and every command without the library.** A model tester showed that this failed `os.system("/opt/tool")` and `env -u LD_PRELOAD hostname`. A program's own `sh -c` no longer counts, and only a shell or a script makes pset blind.

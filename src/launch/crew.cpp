@@ -77,6 +77,7 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
   });
   if (started) {
     present_->wire_up.on_pmi_init = std::bind_front(&Ranks::note_pmi, &present_->ranks);
+    present_->wire_up.on_pmix_init = std::bind_front(&Ranks::note_pmix, &present_->ranks);
     present_->wire_up.time_of_abort = std::bind_front(&Ranks::time_of_abort, &present_->ranks);
     present_->wire_up.on_gathered = std::bind_front(&Keeper::gathered, keep_.get());
     return;

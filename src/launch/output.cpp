@@ -26,6 +26,15 @@ constexpr std::chrono::seconds kLongestDelayAfterBulk{3};
 constexpr size_t kLongestLineBytes = size_t{1} << 20;
 constexpr int kReadsToEmpty = 256;  // a terminal gives 4 KiB in each
 
+// They outlast the process that has set them, and a writer that does not block loses lines.
+void reset_modes(int end) {
+  fcntl(end, F_SETFL, 0);
+  termios modes{};
+  if (tcgetattr(end, &modes) != 0) return;
+  cfmakeraw(&modes);
+  tcsetattr(end, TCSANOW, &modes);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock) {
@@ -59,6 +68,7 @@ Result<Output::Outlets> Output::assign(size_t slot, uint32_t rank) {
   Slot& chosen = slots_[slot];
   const std::string label = label_ ? fmt::format("{}: ", rank) : "";
   const Result<> ready = label == chosen.label ? Result<>() : renew(chosen, label);
+  for (const int end : {chosen.output.get(), chosen.errors.get()}) reset_modes(end);
   return ready.map([&] { return Outlets{chosen.output.get(), chosen.errors.get()}; });
 }
 

@@ -95,10 +95,18 @@ Processes children_of(pid_t pid, Threads threads) {
   if (pid == 0) return {};
   const Processes parents =
       threads == Threads::kFirst ? Processes{{pid}} : numbers_in(fmt::format("/proc/{}/task", pid));
-  Processes children{.is_whole = parents.is_whole || is_gone(pid)};
+  Processes children;
+  const auto note_failure = [&](pid_t thread) {
+    // That needs no descriptor.
+    const bool is_hidden = access(fmt::format("/proc/{}/task/{}/children", pid, thread).c_str(), R_OK) != 0 && errno != ENOMEM;
+    if (is_gone(thread)) return;
+    children.has_hidden = children.has_hidden || is_hidden;
+    children.is_whole = children.is_whole && is_hidden;
+  };
+  if (!parents.is_whole) note_failure(pid);
   for (const pid_t thread : parents) {
     const auto text = read_whole(fmt::format("/proc/{}/task/{}/children", pid, thread));
-    if (!text && !is_gone(thread)) children.is_whole = false;
+    if (!text) note_failure(thread);
     std::istringstream list(text.value_or(""));
     for (pid_t child = 0; list >> child;) children.seen.push_back(child);
   }
@@ -111,6 +119,7 @@ Processes family_of(pid_t pid, Threads threads) {
   const auto add_children = [&](pid_t parent) {
     const Processes children = children_of(parent, threads);
     family.is_whole = family.is_whole && children.is_whole;
+    family.has_hidden = family.has_hidden || children.has_hidden;
     for (const pid_t child : children) {
       if (seen.insert(child).second) family.seen.push_back(child);
     }
@@ -129,7 +138,7 @@ bool signal_descendants(pid_t pid, int signal) {
   for (const pid_t member : family) {
     if (member != pid) kill(member, signal);
   }
-  return family.is_whole;
+  return family.is_whole && !family.has_hidden;
 }
 
 Processes all_processes() { return numbers_in("/proc"); }

@@ -28,7 +28,8 @@ struct ProcessState {
 
 struct Processes {
   std::vector<pid_t> seen;
-  bool is_whole = true;  // or else there may be others
+  bool is_whole = true;  // or else a look has failed, and another may find more
+  bool has_hidden = false;  // a process hides its children, for as long as it lives
 
   [[nodiscard]] bool is_none() const { return is_whole && seen.empty(); }
   [[nodiscard]] auto begin() const { return seen.begin(); }

@@ -20,6 +20,7 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
     note_caller(sender);
   } else if (report.kind == kWrongSize && lives) {
     known->has_wrong_size = true;
+    if (known->overlaps) drop(sender);
   } else if (report.kind == kExecs && lives && known->role != Role::kCaller) {
     drop(sender);
   } else if (report.kind == kExits && lives) {
@@ -49,7 +50,7 @@ ProcessRecord* RankProgram::find(pid_t pid) {
 ProcessRecord* RankProgram::introduce(pid_t pid, Role role) {
   ProcessRecord* record = find(pid);
   const bool is_new = record == nullptr || record->end;
-  if ((is_new || record->role < role) && has_running_caller()) {
+  if ((is_new || record->role < role) && role != Role::kCaller && has_running_caller()) {
     if (!is_new) drop(pid);
     return nullptr;
   }
@@ -62,7 +63,10 @@ ProcessRecord* RankProgram::introduce(pid_t pid, Role role) {
 }
 
 void RankProgram::note_caller(pid_t pid) {
-  if (introduce(pid, Role::kCaller) == nullptr) return;
+  const ProcessRecord* known = find(pid);
+  if (known != nullptr && known->role == Role::kCaller && !known->end) return;
+  const bool overlaps = has_running_caller();
+  introduce(pid, Role::kCaller)->overlaps = overlaps;
   drop_helpers_of(pid);
   for (ProcessRecord& process : history_.processes) {
     // One that has said that it exits may have failed.
@@ -74,7 +78,12 @@ void RankProgram::note_caller(pid_t pid) {
 
 void RankProgram::note_suspect(const Death& death) {
   auto& all = history_.processes;
-  if (has_running_caller() || (!all.empty() && all.back().role == Role::kSuspect)) return;
+  const pid_t sender = death.exit.value_or(Exit()).pid;
+  if (has_running_caller()) {
+    if (sender != history_.first) monitor_ = sender;
+    return;
+  }
+  if (sender == monitor_ || (!all.empty() && all.back().role == Role::kSuspect)) return;
   all.push_back({0, Role::kSuspect, death});
 }
 
@@ -119,8 +128,13 @@ void RankProgram::note_first_end(const Exit& exit, Time now) {
 void RankProgram::drop_helpers_of(pid_t caller) {
   const ProcessRecord* record = find(caller);
   if (record->role != Role::kCaller) return;
-  for (auto& all = history_.processes; &all.back() != record; all.pop_back())
-    watches_.erase(all.back().pid);
+  auto& all = history_.processes;
+  for (auto later = all.end() - 1; &*later != record; --later) {
+    later->overlaps = true;
+    if (later->role == Role::kCaller && !later->has_wrong_size) continue;
+    watches_.erase(later->pid);
+    later = all.erase(later);
+  }
 }
 
 void RankProgram::drop(pid_t pid) {
@@ -157,8 +171,8 @@ std::map<pid_t, ProcessState> RankProgram::look(Time now, const std::function<vo
   return states;
 }
 
-bool RankProgram::has_called_init() const {
-  return std::ranges::count(history_.processes, Role::kCaller, &ProcessRecord::role) > 0;
+size_t RankProgram::callers() const {
+  return std::ranges::count(history_.processes, Role::kCaller, &ProcessRecord::role);
 }
 
 bool RankProgram::has_running_caller() const {

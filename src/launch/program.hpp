@@ -1,6 +1,7 @@
 // Gathers a rank's history, from its processes' reports, its warden, pidfds and /proc.
 //
-// What starts while a caller of MPI_Init runs is that one's helper, and has no place in it.
+// What starts while a caller of MPI_Init runs is that one's helper, and has no place in it
+// unless it makes that call too.
 #pragma once
 
 #include <functional>
@@ -27,6 +28,7 @@ class RankProgram {
   void note_first(pid_t pid) { history_.first = pid; }
   void note_first_end(const Exit& exit, Time now);
   void note_static_mpi() { history_.has_static_mpi = true; }
+  void note_unknown_caller() { history_.has_unknown_caller = true; }
   void note_progress(MpiProgress mpi) { history_.mpi = mpi; }
   // All that is not dying already is about to be killed, and so is the first process if it `lives`.
   void cut_short(bool lives);
@@ -35,7 +37,8 @@ class RankProgram {
   std::map<pid_t, ProcessState> look(Time now, const std::function<void()>& catch_up);
 
   [[nodiscard]] const RankHistory& history() const { return history_; }
-  [[nodiscard]] bool has_called_init() const;
+  [[nodiscard]] size_t callers() const;
+  [[nodiscard]] bool has_called_init() const { return callers() > 0; }
   [[nodiscard]] bool runs() const;
   [[nodiscard]] std::vector<pid_t> processes() const;
 
@@ -62,6 +65,7 @@ class RankProgram {
 
   RankHistory history_;
   std::map<pid_t, Watch> watches_;
+  pid_t monitor_ = 0;  // a shell that has missed a command beside a running caller
 };
 
 }  // namespace pset::launch

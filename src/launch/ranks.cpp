@@ -1,6 +1,7 @@
 #include "launch/ranks.hpp"
 
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <span>
@@ -134,7 +135,7 @@ void Ranks::give_warnings(Rank& rank) {
   const auto catch_up = [this] { hear_reports(); };
   if (!plan_.warn_wrapper && (rank.program.runs() || rank.program.has_called_init())) {
     rank.warnings.give(rank.program.processes(), false, catch_up);
-  } else if (rank.pid != 0 && (plan_.warn_wrapper || !plan_.is_wrapped)) {
+  } else if (rank.pid != 0 && (plan_.warn_wrapper || !plan_.is_wrapped || rank.program.history().mpi.stage != Stage::kUnknown)) {
     rank.warnings.give({rank.pid}, true, catch_up);
   }
 }
@@ -168,6 +169,24 @@ void Ranks::note_pmi(size_t position, pid_t sender, bool begun) {
   if (rank.in_unseen_init) rank.warnings.doubt_handlers();
   rank.in_unseen_init = begun && !rank.program.has_called_init();
   if (begun) hear(rank, sender, {Report::Kind::kCallsInit}, current_time());
+}
+
+// A caller without the preloaded library has said nothing, and must be looked for.
+void Ranks::note_pmix(size_t position) {
+  hear_warden();
+  Rank& rank = ranks_[position];
+  const bool is_known = rank.program.has_called_init() &&
+                        (rank.program.runs() || rank.program.callers() >= stages_(position, false).starts());
+  if (is_known || killing_) return;
+  const Processes family = family_of(rank.pid);
+  const std::vector<pid_t> below = all_below().seen;
+  const auto caller = std::find_if(below.rbegin(), below.rend(), [&](pid_t pid) {
+    return (getpgid(pid) == rank.group || std::ranges::count(family, pid) > 0) &&
+           (contents_of(fmt::format("/proc/{}/maps", pid)).find("/libpmix") != std::string::npos ||
+            has_mpi_linked_in(pid));
+  });
+  if (caller == below.rend()) return rank.program.note_unknown_caller();
+  hear(rank, *caller, {Report::Kind::kCallsInit}, current_time());
 }
 
 Time Ranks::time_of_abort(size_t position) {
@@ -209,6 +228,8 @@ std::vector<Ranks::Ended> Ranks::collect(Time now) {
     if (finished && is_patient && !(called && plan_.in_place)) {
       if (!time_to_show) time_to_show = time_for_a_program_to_show();
       if (now - verdict->time < *time_to_show && *time_to_show != Duration()) continue;
+      hear_warden();  // of orphans that have gone meanwhile
+      if (verdict_on(position) != verdict) continue;
     }
     const bool may_speak = Ending{verdict->kind}.is_failure() && is_patient && !rank.program.runs();
     (may_speak ? failures : ended).push_back({position, *verdict});
@@ -249,8 +270,9 @@ void Ranks::explain(const Verdict& verdict) {
 Duration Ranks::time_for_a_program_to_show() const {
   const std::optional<pid_t> warden = warden_pid();
   Processes orphans = warden ? children_of(*warden) : Processes{.is_whole = false};
-  for (const Rank& rank : ranks_) std::erase(orphans.seen, rank.pid);
-  std::erase_if(orphans.seen, [](pid_t pid) { return state_of(pid).dead; });
+  for (const Rank& rank : ranks_) std::erase(orphans.seen, rank.group);
+  // The warden is about to tell how that one has ended.
+  if (std::ranges::any_of(orphans, [](pid_t pid) { return state_of(pid).dead; })) return Duration::max();
   if (orphans.is_none()) return {};
   return awaited(orphans).is_none() ? kTimeToLoad : plan_.linger;
 }
@@ -284,7 +306,12 @@ void Ranks::hear_warden() {
     const Exit exit{ended.pid, ended.status, ended.killed};
     const auto first = std::ranges::find(ranks_, exit.pid, &Rank::pid);
     if (first == ranks_.end()) {
-      for (Rank& rank : ranks_) rank.program.note_reaped(exit, now);
+      for (Rank& rank : ranks_) {
+        rank.program.note_reaped(exit, now);
+        // As after `nohup ./misspelt &`. Nothing tells whose orphan it was.
+        if ((exit.status == kNotFound || exit.status == kCannotExecute) && rank.group != 0 && !rank.program.has_called_init())
+          hear(rank, exit.pid, {Report::Kind::kSuspectEnded, W_EXITCODE(exit.status, 0)}, now);
+      }
       return;
     }
     first->pid = 0;

@@ -62,6 +62,8 @@ class Ranks {
   void resume_spared();
   // A process has begun or finished MPI_Init, as its rank's PMI socket shows.
   void note_pmi(size_t position, pid_t sender, bool begun);
+  // One has, as the PMIx server says.
+  void note_pmix(size_t position);
   // When it called MPI_Abort; kNever if it has not said so.
   [[nodiscard]] Time time_of_abort(size_t position);
 
@@ -133,7 +135,7 @@ class Ranks {
   bool killing_ = false;
   bool dismissed_ = false;
   bool has_advised_ = false;    // to give --trust-wrapper
-  bool lacks_library_ = false;  // some command has run without the preloaded one
+  bool lacks_library_ = false;  // some script has run without the preloaded one
   std::string last_error_;      // with which a rank could not start
   std::optional<std::string> trouble_;
   std::set<pid_t> strays_;  // the sessions in which a lost warden may have left something

@@ -91,12 +91,19 @@ Verdict weigh_evidence(const RankHistory& rank, const VerdictRules& rules, const
     return process.end && !process.end->exit && !process.stands_aside;
   };
   return {.time = first.time,
-          .is_blind = !rules.trusts_wrapper && std::ranges::any_of(rank.processes, is_unseen)};
+          .is_blind = !rules.trusts_wrapper && (rank.has_unknown_caller || std::ranges::any_of(rank.processes, is_unseen))};
 }
 
 }  // namespace
 
 std::optional<Verdict> judge(const RankHistory& rank, const VerdictRules& rules) {
+  // One that overlaps another is only its helper, unless it has joined the world in its own turn.
+  if (std::ranges::any_of(rank.processes, &ProcessRecord::overlaps)) {
+    RankHistory without = rank;
+    std::erase_if(without.processes, std::mem_fn(&ProcessRecord::overlaps));
+    if (rank.mpi.starts() <= std::ranges::count_if(without.processes, is_of_the_world))
+      return judge(without, rules);
+  }
   if (const auto failure = first_failure(rank, rules)) return failure;
   if (const auto failure = end_inside_mpi(rank, rules)) return failure;
   const std::optional<Death>& first = rank.first_end;

@@ -35,6 +35,7 @@ struct ProcessRecord {
   std::optional<Death> end;
   bool has_wrong_size = false;  // of its world
   bool stands_aside = false;    // another called MPI_Init while it ran
+  bool overlaps = false;  // it called that while another caller ran
   bool is_cut_short = false;    // by the launcher, so its end tells nothing
 
   // It runs, and the rank has not finished while it does.
@@ -47,6 +48,8 @@ struct ProcessRecord {
 struct MpiProgress {
   Stage stage = Stage::kUnknown;
   uint32_t finalizations = 0;
+
+  [[nodiscard]] uint32_t starts() const { return finalizations + (stage == Stage::kInitialized ? 1 : 0); }
 };
 
 struct RankHistory {
@@ -55,6 +58,7 @@ struct RankHistory {
   std::optional<Death> first_end;
   bool is_cut_short = false;  // the launcher has killed that one
   bool has_static_mpi = false;
+  bool has_unknown_caller = false;
   std::set<int> fatal;  // the statuses of all its processes that signals have killed
   MpiProgress mpi;
 };

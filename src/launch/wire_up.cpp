@@ -89,9 +89,7 @@ void WireUp::note_exit(size_t position, bool has_finished) {
 }
 
 void WireUp::check_not_alone(size_t position) {
-  const auto& [stage, finalizations] = progress_[position];
-  const uint32_t begun = finalizations + (stage == Stage::kInitialized ? 1 : 0);
-  if (first_out_ && begun > progress_[*first_out_].finalizations)
+  if (first_out_ && progress_[position].starts() > progress_[*first_out_].finalizations)
     report(Kind::kNoInit, world_.local[*first_out_].rank);
 }
 
@@ -177,6 +175,7 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
             }
             if (speaker_ != speaker) report(Kind::kOtherMpi, first.rank);
             check_not_alone(position_of(first.rank));
+if (speaker == Speaker::kPmix) on_pmix_init(position_of(first.rank));
           },
           [&](RankFinalized last) {
             MpiProgress& own = progress_[position_of(last.rank)];

@@ -33,6 +33,8 @@ class WireUp {
 
   // Is told which process begins MPI_Init over PMI-1, and when that has come to a barrier.
   std::function<void(size_t position, pid_t sender, bool begun)> on_pmi_init;
+  // The same for PMIx, whose server does not know the process.
+  std::function<void(size_t position)> on_pmix_init;
   // Tells when a rank called MPI_Abort, or else kNever.
   std::function<Time(size_t position)> time_of_abort;
 

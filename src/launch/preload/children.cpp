@@ -40,7 +40,7 @@ bool sets(const char* setting, std::string_view name) {
 
 // It may run after vfork, so it allocates only on the stack.
 template <typename Start>
-int with_this_library(char* const* settings, Start start) {
+int with_this_library(const char* file, char* const* settings, Start start) {
   constexpr std::string_view kPreload = "LD_PRELOAD";
   const char* others = "";
   bool has_launcher = false;
@@ -52,7 +52,7 @@ int with_this_library(char* const* settings, Start start) {
   // To unset LD_PRELOAD alone is how a user does without us.
   const bool does_without = has_launcher && *others == '\0';
   const bool in_world = launcher().world_size != 0;
-  if (does_without && in_world) tell(Report::Kind::kDropsLibrary);
+  if (does_without && in_world && is_shell_or_script(file)) tell(Report::Kind::kDropsLibrary);
   if (kOurFile == nullptr || launcher().setting[0] == '\0' || does_without)
     return start(settings, false);
   if (has_launcher && std::strstr(others, kOurFile) != nullptr) return start(settings, in_world);
@@ -79,7 +79,7 @@ using Examine = launch::Linkage (*)(const char*);
 int exec(decltype(&::execve) next, Examine examine, const char* file, char* const* words,
          char* const* settings) {
   retract_reports();
-  return with_this_library(settings, [&](auto* all, bool in_world) {
+  return with_this_library(file, settings, [&](auto* all, bool in_world) {
     const launch::Linkage linkage = in_world ? examine(file) : launch::Linkage::kNone;
     if (launch::lacks_manager(linkage, all)) refuse_wrong_world(1);
     tell_of_load(linkage);
@@ -92,7 +92,7 @@ int exec(decltype(&::execve) next, Examine examine, const char* file, char* cons
 template <typename... Rest>
 int spawn(decltype(&::posix_spawn) next, Examine examine, char* const* settings, pid_t* child,
           const char* file, Rest... rest) {
-  return with_this_library(settings, [&](auto* all, bool in_world) {
+  return with_this_library(file, settings, [&](auto* all, bool in_world) {
     const int error = next(child, file, rest..., all);
     if (in_world && error == 0 && child != nullptr) tell_of_load(examine(file), *child);
     return error;

@@ -47,6 +47,14 @@ bool has_had_world() { return read_flag("PMPI_Initialized"); }
 
 bool has_world() { return has_had_world() && !read_flag("PMPI_Finalized"); }
 
+void check_size(Handle session) {
+  Handle all = 0;
+  int size = 0;
+  if (call("PMPI_Group_from_session_pset", session, kWorld, &all) != 0) return;
+  if (call("PMPI_Group_size", all, &size) == 0) refuse_wrong_world(size);
+  call("PMPI_Group_free", &all);
+}
+
 // A barrier of all the world's ranks, on a new communicator.
 int meet(Handle session, Handle info, Handle error_handler) {
   Handle all = 0;
@@ -72,6 +80,7 @@ extern "C" {
 int PMPI_Session_init(Handle info, Handle error_handler, void* session) {
   greet();
   const int error = call(__func__, info, error_handler, session);
+  if (error == 0) check_size(read_handle(session));
   if (error != 0 || ++open_sessions > 1 || is_open_mpi() || has_world()) return error;
   return meet(read_handle(session), info, error_handler);
 }

@@ -4,6 +4,7 @@
 namespace pset::mend {
 
 // All are safe after vfork.
+[[nodiscard]] bool is_shell_or_script(const char* file);
 void note_failed_exec();
 // `status` is this process's own, as exit() takes it.
 void tell_if_exec_failed(int status);

@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 static volatile sig_atomic_t warned;
@@ -26,6 +27,7 @@ static void take(const char* step, const char* value) {
   if (is(step, "detach") && daemon(1, 1) != 0) abort();
   if (is(step, "system") && system(value) == -1) abort();
   if (is(step, "touch")) fclose(fopen(value, "w"));
+  if (is(step, "hide")) prctl(PR_SET_DUMPABLE, 0);
   if (is(step, "sleep")) sleep(atoi(value));
   if (is(step, "say")) dprintf(1, "%s\n", value);
   if (is(step, "handle")) signal(SIGUSR1, note_warning);

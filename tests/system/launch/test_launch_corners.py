@@ -6,7 +6,7 @@ import sys
 
 import pytest
 from harness import BIN, PATIENCE_S
-from task_job import needs_pidfd_status, without_pidfds
+from task_job import KERNEL, needs_pidfd_status, without_pidfds
 from test_launch_program import SOURCE, WHOLE, each_wrapper, only, start, static_model  # noqa: F401
 
 ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
@@ -101,3 +101,45 @@ def test_a_leftover_that_hides_from_an_unprivileged_launcher_may_finish(make_clu
         cwd=cluster.folder, stdin=subprocess.DEVNULL)
     assert launcher.wait(PATIENCE_S) == 0
     assert (cluster.folder / "log").read_text() == "result\n"
+
+
+def test_a_wholly_static_mpi_with_an_emptied_environment_never_runs(start, tmp_path):  # noqa: F811
+    subprocess.run(["cc", "-static", "-xc", "-", "-o", tmp_path / "model"], text=True, check=True,
+                   input="""int puts(const char*);
+                            int main() { puts("Attempting to use an MPI routine"); }""")
+    world = start(f"env -i {tmp_path}/model; echo done")
+    assert world.status() == 1 and "MPI routine" not in world.output.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sound jobs try tools in the same way")
+@only("mpich")
+@pytest.mark.parametrize("script", [
+    f"no-such-model; {{}} {WHOLE}", f"{sys.executable} -c 'import no_such_module'; echo done",
+    f"""{sys.executable} -c 'import os; os.system("no-such-model")'"""],
+    ids=["before-mpi", "script", "python"])
+def test_a_model_that_leaves_no_trace_fails_the_job(start, model, script):  # noqa: F811
+    assert start(script.format(model)).status() != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing outside sees its MPI_Init")
+def test_a_static_program_may_take_long_to_reach_mpi_init(start, static_model):  # noqa: F811
+    assert start(f"{static_model} sleep=30 {WHOLE}", "--init-limit=1s").status() == 0
+
+
+@only("mpich")
+def test_under_hidepid_a_program_is_not_dead_and_an_agent_is_not_waited_for(make_cluster, model):
+    like_a_user = ["unshare", "--mount", "sh", "-c", """mount -t proc -o hidepid=2,gid=61001 proc \
+                   /proc && exec setpriv --bounding-set=-sys_ptrace "$@" """, "sh"]
+    # Before Linux 5.8 the option would hold for every mount of /proc.
+    if KERNEL < [5, 8] or subprocess.run([*like_a_user, "true"], capture_output=True).returncode:
+        pytest.skip("it needs root, to mount a /proc of its own")
+    cluster = make_cluster().up(1, ONE_RANK)
+    agent = ("import ctypes, os, time; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)\n"
+             "while os.path.exists('layout.toml'): time.sleep(0.1)")
+    launcher = cluster.start(
+        [*like_a_user, BIN / "pset", "launch", "--dir", cluster.node(0), "--slots=1", "sh", "-c",
+         f'setsid "$0" -c "$1" & {model} init hide sleep=2 finalize say=result >>log',
+         sys.executable, agent], cwd=cluster.folder, stdin=subprocess.DEVNULL)
+    assert launcher.wait(PATIENCE_S) == 0
+    assert (cluster.folder / "log").read_text() == "result\n"
+    (cluster.folder / "layout.toml").unlink()

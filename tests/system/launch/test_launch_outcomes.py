@@ -75,8 +75,10 @@ def test_a_kill_of_a_serial_step_after_the_model_is_a_crash(start, model):  # no
     ("{0} exit=3 || true", 3), (f"{{0}} exit=3; {{0}} {WHOLE}", 3),
     ("no-such-model; echo done", 127), ("timeout 99 sh -c './model; echo done'", 127),
     (f"{{0}} {WHOLE}; ./model; echo done", 127), ("env -u LD_PRELOAD sh -c 'false; :'", 74),
-    ("setsid sleep 30 >/dev/null 2>&1 &", 74)],
-    ids=["check", "trial", "not-on-path", "nested", "second-missing", "unseen", "detached"])
+    ("setsid sleep 30 >/dev/null 2>&1 &", 74), (f"./model; {{0}} {WHOLE}", 127),
+    ("dash -c 'no-such-model; echo done'", 127), ("(sleep 0.2; exec nice ./model) &", 127)],
+    ids=["check", "trial", "not-on-path", "nested", "second-missing", "unseen", "detached",
+         "first-missing", "dash", "background"])
 @pytest.mark.parametrize("flags", [[], ["--trust-wrapper"]], ids=["default", "trusted"])
 def test_what_may_hide_a_failure_gives_0_only_if_the_wrapper_is_trusted(
         start, model, script, status, flags):  # noqa: F811
@@ -93,7 +95,7 @@ def test_a_model_that_detaches_and_starts_late_is_waited_for(start, model):  # n
 
 def test_a_program_without_mpi_may_probe_for_a_missing_tool(start):  # noqa: F811
     world = start(f"""exec {sys.executable} -c 'import os
-os.system("no-such-tool"); os.system("no-such-tool | wc -l")'""")
+os.system("/no/such/tool"); os.system("no-such-tool | wc -l")'""")
     assert world.status() == 0
 
 
@@ -162,3 +164,40 @@ def test_an_abort_comes_before_a_later_exit_though_its_launcher_hears_of_it_last
     eventually(lambda: not stat_fields(int((folder / "pid0").read_text())))
     os.kill(launcher, signal.SIGCONT)
     assert world.status() == 42, world.errors.read_text()
+
+
+@pytest.mark.parametrize("script", [
+    "exec env -u LD_PRELOAD hostname", "dash -c 'hash no-such; type no-such; command -v no-such; :'"])
+def test_what_hides_nothing_needs_no_trust(start, script):  # noqa: F811
+    assert start(script).status() == 0
+
+
+@only("open-mpi-4")
+@pytest.mark.parametrize("script", [
+    f"env -u LD_PRELOAD {{0}} {WHOLE} !exit=3; echo done",
+    f"""{{0}} {WHOLE} touch=first$PSET_WORLD_RANK await=second$PSET_WORLD_RANK &
+        until [ -e first0 -a -e first1 ]; do sleep 0.05; done
+        {{0}} {WHOLE} !exit=3; touch second$PSET_WORLD_RANK; wait"""],
+    ids=["without-the-library", "overlapping"])
+def test_whatever_joins_the_world_is_a_program(start, model, script):  # noqa: F811
+    assert start(script.format(model)).status() == 3
+
+
+def test_no_world_inherits_outputs_that_do_not_block(start):  # noqa: F811
+    assert start(f"""exec {sys.executable} -c 'import os
+if os.environ["PSET_RESTARTS"] == "0":
+    os.set_blocking(1, False), os.set_blocking(2, False), os.kill(os.getpid(), 9)
+assert os.get_blocking(1) and os.get_blocking(2)'""").status() == 0
+
+
+def test_a_session_of_the_wrong_size_writes_nothing(start, compile_mpi):  # noqa: F811
+    program = compile_mpi("mpich", """#include <mpi.h>
+        #include <stdio.h>
+        int main(void) {
+          MPI_Session session;
+          MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session);
+          puts("result");
+          return MPI_Session_finalize(&session);
+        }""")
+    world = start(f"env -i {program}")
+    assert world.status() == 1 and "result" not in world.output.read_text()

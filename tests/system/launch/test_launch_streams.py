@@ -267,7 +267,7 @@ def test_a_launcher_that_lost_output_does_not_succeed(make_cluster):
 
 def test_mpi_abort_with_0_is_told_of(start_world, probe):
     world = start_world(program=[probe, ".", "5", "abort", "0"])
-    assert world.status() == 0
+    assert world.status() == 1
     assert "rank 5 (atmosphere/1, on node 2) called MPI_Abort" in world.errors.read_text()
 
 
