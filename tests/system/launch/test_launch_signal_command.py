@@ -4,6 +4,7 @@ import os
 import re
 import signal
 
+import pytest
 from harness import eventually
 
 TRAPS = 'for s in 1 2; do trap "echo got $s$PSET_WORLD_RANK" USR$s; done'
@@ -71,4 +72,13 @@ def test_a_warning_passes_over_a_tool_that_runs_before_the_wrapped_program(start
     eventually(lambda: world.output.read_text().count("staging") == 6)
     world.cluster.json("signal", "USR1")
     (world.cluster.folder / "staged").touch()
+    assert world.status() == 0, world.errors.read_text()
+
+
+@pytest.mark.parametrize("model", ["open-mpi-4"], indirect=True)
+def test_a_warning_reaches_a_wrapped_program_without_the_library(start_world, model):
+    world = start_world("--wrapped", model, script=f"""
+        env -u LD_PRELOAD {model} handle init say=ready await-warning finalize""")
+    eventually(lambda: world.output.read_text().count("ready") == 6)
+    world.cluster.json("signal", "USR1")
     assert world.status() == 0, world.errors.read_text()
