@@ -139,10 +139,6 @@ Ending Ending::unpack(int64_t value) {
           static_cast<int32_t>(value)};
 }
 
-bool is_bad_end(int status, std::string_view reason) {
-  return status != 0 || reason.ends_with(Ending{Kind::kAborted}.describe());
-}
-
 std::string name_rank(uint32_t rank, std::span<const Place> places, uint32_t node) {
   constexpr size_t kAmpleBytes = 200;
   std::string text;

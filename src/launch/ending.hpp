@@ -71,9 +71,6 @@ struct Ending {
 // The reason with which a launcher asks for a restart in place.
 constexpr const char* kRestartAfterHang = "pset launch found a hang";
 
-// Whether the job's end is to be told of. An MPI_Abort with 0 is no success either.
-[[nodiscard]] bool is_bad_end(int status, std::string_view reason);
-
 // In a set other than the world's.
 struct Place {
   std::string set;

@@ -168,7 +168,7 @@ void InPlaceMachine::take(Event event) {
                    for (const auto& [number, rank] : ranks_) judge_death(number);
                    for (const auto& [id, name] : killed_members_)
                      effects_.emplace_back(Loss{loss_of_rank(name, kKilled, false)});
-                   if (tells_end_ && speaks_ && is_bad_end(ended.status, ended.message)) {
+                   if (tells_end_ && speaks_ && ended.status != 0) {
                      effects_.emplace_back(Say{ended.message});
                    }
                    ended.in_our_world = ended.in_our_world && !ousted_;

@@ -192,8 +192,7 @@ void Machine::release_ranks() {
 
 void Machine::on(const JobEnded& ended) {
   job_over_ = true;
-  if (!exit_status_ && policy_.tells_end && is_spokesman() &&
-      is_bad_end(ended.status, ended.message)) {
+  if (!exit_status_ && policy_.tells_end && is_spokesman() && ended.status != 0) {
     effects_.emplace_back(Say{ended.message});
   }
   // Ranks of a world that another has followed never run again.

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <sstream>
 
@@ -98,7 +99,9 @@ Processes children_of(pid_t pid, Threads threads) {
   Processes children;
   const auto note_failure = [&](pid_t thread) {
     // That needs no descriptor.
-    const bool is_hidden = access(fmt::format("/proc/{}/task/{}/children", pid, thread).c_str(), R_OK) != 0 && errno != ENOMEM;
+    const bool is_hidden =
+        access(fmt::format("/proc/{}/task/{}/children", pid, thread).c_str(), R_OK) != 0 &&
+        errno != ENOMEM;
     if (is_gone(thread)) return;
     children.has_hidden = children.has_hidden || is_hidden;
     children.is_whole = children.is_whole && is_hidden;

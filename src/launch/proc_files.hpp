@@ -28,7 +28,7 @@ struct ProcessState {
 
 struct Processes {
   std::vector<pid_t> seen;
-  bool is_whole = true;  // or else a look has failed, and another may find more
+  bool is_whole = true;     // or else a look has failed, and another may find more
   bool has_hidden = false;  // a process hides its children, for as long as it lives
 
   [[nodiscard]] bool is_none() const { return is_whole && seen.empty(); }

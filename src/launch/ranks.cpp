@@ -135,7 +135,8 @@ void Ranks::give_warnings(Rank& rank) {
   const auto catch_up = [this] { hear_reports(); };
   if (!plan_.warn_wrapper && (rank.program.runs() || rank.program.has_called_init())) {
     rank.warnings.give(rank.program.processes(), false, catch_up);
-  } else if (rank.pid != 0 && (plan_.warn_wrapper || !plan_.is_wrapped || rank.program.history().mpi.stage != Stage::kUnknown)) {
+  } else if (rank.pid != 0 && (plan_.warn_wrapper || !plan_.is_wrapped ||
+                               rank.program.history().mpi.stage != Stage::kUnknown)) {
     rank.warnings.give({rank.pid}, true, catch_up);
   }
 }
@@ -175,8 +176,9 @@ void Ranks::note_pmi(size_t position, pid_t sender, bool begun) {
 void Ranks::note_pmix(size_t position) {
   hear_warden();
   Rank& rank = ranks_[position];
-  const bool is_known = rank.program.has_called_init() &&
-                        (rank.program.runs() || rank.program.callers() >= stages_(position, false).starts());
+  const bool is_known =
+      rank.program.has_called_init() &&
+      (rank.program.runs() || rank.program.callers() >= stages_(position, false).starts());
   if (is_known || killing_) return;
   const Processes family = family_of(rank.pid);
   const std::vector<pid_t> below = all_below().seen;
@@ -272,7 +274,8 @@ Duration Ranks::time_for_a_program_to_show() const {
   Processes orphans = warden ? children_of(*warden) : Processes{.is_whole = false};
   for (const Rank& rank : ranks_) std::erase(orphans.seen, rank.group);
   // The warden is about to tell how that one has ended.
-  if (std::ranges::any_of(orphans, [](pid_t pid) { return state_of(pid).dead; })) return Duration::max();
+  if (std::ranges::any_of(orphans, [](pid_t pid) { return state_of(pid).dead; }))
+    return Duration::max();
   if (orphans.is_none()) return {};
   return awaited(orphans).is_none() ? kTimeToLoad : plan_.linger;
 }
@@ -309,7 +312,8 @@ void Ranks::hear_warden() {
       for (Rank& rank : ranks_) {
         rank.program.note_reaped(exit, now);
         // As after `nohup ./misspelt &`. Nothing tells whose orphan it was.
-        if ((exit.status == kNotFound || exit.status == kCannotExecute) && rank.group != 0 && !rank.program.has_called_init())
+        if ((exit.status == kNotFound || exit.status == kCannotExecute) && rank.group != 0 &&
+            !rank.program.has_called_init())
           hear(rank, exit.pid, {Report::Kind::kSuspectEnded, W_EXITCODE(exit.status, 0)}, now);
       }
       return;

@@ -21,7 +21,8 @@ bool is_of_the_world(const ProcessRecord& process) {
 bool lacks_finalize(const RankHistory& rank, const VerdictRules& rules) {
   if (rules.in_place || rank.mpi.stage == Stage::kUnknown) return false;
   return rank.mpi.stage == Stage::kInitialized ||
-         (!rules.is_alone && rank.mpi.finalizations < std::ranges::count_if(rank.processes, is_of_the_world));
+         (!rules.is_alone &&
+          rank.mpi.finalizations < std::ranges::count_if(rank.processes, is_of_the_world));
 }
 
 // The last caller of MPI_Init, if there is one, and all that started after it.
@@ -91,7 +92,8 @@ Verdict weigh_evidence(const RankHistory& rank, const VerdictRules& rules, const
     return process.end && !process.end->exit && !process.stands_aside;
   };
   return {.time = first.time,
-          .is_blind = !rules.trusts_wrapper && (rank.has_unknown_caller || std::ranges::any_of(rank.processes, is_unseen))};
+          .is_blind = !rules.trusts_wrapper &&
+                      (rank.has_unknown_caller || std::ranges::any_of(rank.processes, is_unseen))};
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ struct ProcessRecord {
   std::optional<Death> end;
   bool has_wrong_size = false;  // of its world
   bool stands_aside = false;    // another called MPI_Init while it ran
-  bool overlaps = false;  // it called that while another caller ran
+  bool overlaps = false;        // it called that while another caller ran
   bool is_cut_short = false;    // by the launcher, so its end tells nothing
 
   // It runs, and the rank has not finished while it does.
@@ -49,7 +49,9 @@ struct MpiProgress {
   Stage stage = Stage::kUnknown;
   uint32_t finalizations = 0;
 
-  [[nodiscard]] uint32_t starts() const { return finalizations + (stage == Stage::kInitialized ? 1 : 0); }
+  [[nodiscard]] uint32_t starts() const {
+    return finalizations + (stage == Stage::kInitialized ? 1 : 0);
+  }
 };
 
 struct RankHistory {

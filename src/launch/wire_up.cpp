@@ -175,7 +175,7 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
             }
             if (speaker_ != speaker) report(Kind::kOtherMpi, first.rank);
             check_not_alone(position_of(first.rank));
-if (speaker == Speaker::kPmix) on_pmix_init(position_of(first.rank));
+            if (speaker == Speaker::kPmix) on_pmix_init(position_of(first.rank));
           },
           [&](RankFinalized last) {
             MpiProgress& own = progress_[position_of(last.rank)];

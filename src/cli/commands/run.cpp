@@ -316,7 +316,7 @@ int run(const Context& context, const RunOptions& options) {
   const End end = Supervisor(context, options).run();
   if (!options.mpi || context.out.is_json()) return conclude(context.out, end);
   // As under mpiexec, standard output is the program's alone.
-  if (launch::is_bad_end(end.status, end.reason)) {
+  if (end.status != 0) {
     progress(fmt::format("the job has ended with status {}: {}", end.status, end.reason));
   }
   return launch::to_exit_status(end.status);

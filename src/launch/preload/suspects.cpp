@@ -47,7 +47,8 @@ bool never_ran(int status) { return status == 126 || status == 127; }
 bool is_shell_or_script(const char* file) {
   std::array<char, 2> start{};
   const int opened = ::open(file, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-  const bool is_script = ::pread(opened, start.data(), start.size(), 0) > 0 && start == std::array{'#', '!'};
+  const bool is_script =
+      ::pread(opened, start.data(), start.size(), 0) > 0 && start == std::array{'#', '!'};
   ::close(opened);
   return is_script || is_shell(::basename(file));
 }

@@ -111,7 +111,7 @@ def test_a_wholly_static_mpi_with_an_emptied_environment_never_runs(start, tmp_p
     assert world.status() == 1 and "MPI routine" not in world.output.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sound jobs try tools in the same way")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sound jobs try tools in that way")
 @only("mpich")
 @pytest.mark.parametrize("script", [
     f"no-such-model; {{}} {WHOLE}", f"{sys.executable} -c 'import no_such_module'; echo done",

@@ -29,8 +29,8 @@ ORDERS = {"alone": ([], []), "second": ([WHOLE], []), "first": ([], [WHOLE]),
           "before-a-tool": ([], [""]), "after-a-tool": ([""], [])}
 MOMENTS = {"before-init": f"{{}} {WHOLE}", "in-mpi": "init barrier {} barrier finalize",
            "after-finalize": f"{WHOLE} {{}}"}
-DEATHS = [("none", "in-mpi"), ("abort=0", "in-mpi"), ("exit=0", "in-mpi"), ("exit=0", "before-init"),
-          *itertools.product(["exit=3", "raise=9"], MOMENTS)]
+DEATHS = [("none", "in-mpi"), ("abort=0", "in-mpi"), ("exit=0", "in-mpi"),
+          ("exit=0", "before-init"), *itertools.product(["exit=3", "raise=9"], MOMENTS)]
 STATUSES = {"none": 0, "abort=0": 1, "exit=0": 1, "exit=3": 3, "raise=9": 0}
 
 
@@ -167,7 +167,8 @@ def test_an_abort_comes_before_a_later_exit_though_its_launcher_hears_of_it_last
 
 
 @pytest.mark.parametrize("script", [
-    "exec env -u LD_PRELOAD hostname", "dash -c 'hash no-such; type no-such; command -v no-such; :'"])
+    "exec env -u LD_PRELOAD hostname",
+    "dash -c 'hash no-such; type no-such; command -v no-such; :'"])
 def test_what_hides_nothing_needs_no_trust(start, script):  # noqa: F811
     assert start(script).status() == 0
 
