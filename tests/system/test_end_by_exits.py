@@ -91,7 +91,7 @@ def test_a_worker_that_waits_for_a_finished_rank_is_a_stall(job):
     job.up(TWO)
     job.task("PSET_RANK=1", "me = pset.attach(); me.rebuild('world'); mark('met')\n"
                             "me.rebuild('world', newer_than=1)")
-    job.task("PSET_RANK=0", "me = pset.attach(); me.rebuild('world'); until('met')").wait(PATIENCE_S)
+    job.task("PSET_RANK=0", "me = pset.attach(); me.rebuild('world'); until('met')")
     assert job.start("wait", "--stall", "1s").wait(PATIENCE_S) == 75
 
 
@@ -149,6 +149,17 @@ def test_a_task_that_was_told_to_stop_has_finished_only_if_it_leaves(job, then, 
     task.terminate()
     assert task.wait(PATIENCE_S) == 0
     assert job.status_by_exits() == status
+
+
+def test_a_spares_crash_outranks_the_stop_of_its_predecessor(job):
+    job.up(ONE)
+    first = job.task("PSET_RANK=0", "signal.signal(signal.SIGTERM, lambda *_: mark('stop'))\n"
+                     "me = pset.attach(); me.rebuild('world'); mark('up'); until('stop')")
+    job.until("up")
+    first.terminate()
+    assert first.wait(PATIENCE_S) == 0
+    job.task("PSET_RANK=1", "me = pset.attach(); me.rebuild('world'); os.abort()").wait(PATIENCE_S)
+    assert job.status_by_exits() == ABORTED
 
 
 def test_an_idle_spares_exit_does_not_finish_a_job_whose_members_all_crashed(job):

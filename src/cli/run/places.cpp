@@ -208,10 +208,11 @@ bool Places::can_go_on(const std::vector<StuckMeeting>& stuck) const {
 }
 
 std::optional<int> Places::first_failure() const {
-  for (const RankExit& exit : exits_) {
-    if (status_of(exit) != 0) return status_of(exit);
-  }
-  return std::nullopt;
+  auto first = std::ranges::find_if(exits_, [](const RankExit& exit) { return exit.status != 0; });
+  // A crash tells more than an orderly stop.
+  if (first == exits_.end())
+    first = std::ranges::find_if(exits_, [](const RankExit& exit) { return exit.stopped_by != 0; });
+  return first == exits_.end() ? std::nullopt : std::optional(status_of(*first));
 }
 
 int Places::status() const {
