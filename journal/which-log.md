@@ -11,6 +11,7 @@ A look that fails decides nothing. `docs/disk-format.md` has the cases.
 | Tell an unmount by the device's number | A bind mount has its parent's, and a remount may get a new one. The table of mounts shows both |
 | Go on below a bare mount point, and only mark the old log | The commits would still be hidden after a reboot |
 | Refuse a mount on top too | A job that was begun before its disk came would stop, and a restart would not see its logs |
+| Mark a log that was left only at the next commit, to spare a hard-linked backup | That commit would still spoil the backup, and a restart before it would leave a hidden log unmarked |
 | Restart after every remount | A total restart needs nearly all nodes. Opening the same log again keeps the incarnation, so a majority will do |
 | Restart on any sound log | An old copy on most nodes would take back confirmed commits |
 
@@ -22,3 +23,4 @@ A look that fails decides nothing. `docs/disk-format.md` has the cases.
   It was not tried.
 - A log that is left on a dead disk can't be marked. The daemon says so.
 - A copy that stalls for two looks passes for an old log.
+- A disk that is mounted late, empty, and then unmounted looks the same as a mount that passes. The daemon goes back to where it started, and marks the log on that disk.

@@ -182,8 +182,9 @@ Result<> DirectoryLock::take_directory() {
   } else if (::dup3(directory->get(), directory_.get(), O_CLOEXEC) < 0) {
     return fail_errno("open " + dir_.string());
   }
+  // A mount that has come on top may go again: what it hides is no bare mount point.
+  if (mounts_.empty() || target != target_) mounts_ = *std::move(mounts);
   target_ = std::move(target);
-  mounts_ = *std::move(mounts);
   return {};
 }
 

@@ -11,6 +11,11 @@ bool is_same_log(const StoredLog* known, const StoredLog& found) {
   return found.state().last == last && (last == Index() || found.end().salt == known->end().salt);
 }
 
+std::string describe_retirement(const Result<bool>& retired) {
+  if (!retired) return "; start no daemon on the old one: " + retired.error().message;
+  return *retired ? ", and marked the old one as out of date" : "";
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LogKeeper>> LogKeeper::open(DurableLog::Options options,
@@ -255,13 +260,12 @@ Result<> LogKeeper::put_back(DurableLog& log) {
   // In a log that this chore has opened, they may be patched by now.
   const Result<> copied = log.put_back(&log == log_.get() ? chore_.holes : std::vector<Index>());
   // The old disk may be dead, which must not keep the daemon from a new one.
-  const Result<> retired = retire(left->descriptor(), log);
+  const Result<bool> retired = retire(left->descriptor(), log);
   return copied.map([&] {
     chore_.stranded = false;
     chore_.settlement.note = fmt::format(
         "the log in {} was removed, renamed or replaced; put it back from the open file{}",
-        options_.dir.string(),
-        retired ? "" : "; start no daemon on the old one: " + retired.error().message);
+        options_.dir.string(), describe_retirement(retired));
   });
 }
 
@@ -276,6 +280,11 @@ Result<std::unique_ptr<StoredLog>> LogKeeper::look() {
 
 // Half a copy looks like an old log, so two looks must agree.
 Result<> LogKeeper::yield_to(const StoredLog* found, const Recovered& held) {
+  if (found != nullptr && succession_.awaits_archive_of(*found)) {
+    return fail(PSET_SYSTEM_ERROR,
+                "{} now holds a compacted log, and the daemon waits for its archive",
+                options_.dir.string());
+  }
   if (found == nullptr || !succession_.prefers(*found, held)) return {};
   const bool is_still = std::exchange(better_end_, found->end().offset) == found->end().offset;
   return fail(is_still ? kBetterLog : PSET_SYSTEM_ERROR,

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "storage/damage.hpp"
+
 namespace pset {
 
 using log_format::kRecordHeaderBytes;
@@ -70,7 +72,7 @@ Result<> StoredLog::open_archive(const std::filesystem::path& dir, const Descrip
   if (!whole) return tl::unexpected(whole.error());
   if (*whole) return {};
 
-  damage_ = "its archive is missing, cut short or damaged";
+  damage_ = kLacksArchive;
   archive_.reset();
   last_record_.clear();
   snapshot_parts_.clear();

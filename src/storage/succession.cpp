@@ -4,12 +4,21 @@
 
 #include <tuple>
 
+#include "storage/damage.hpp"
 #include "storage/data_directory.hpp"
 
 namespace pset {
 namespace {
 
 auto rank(const Recovered& state) { return std::tuple(state.readable, state.commit, state.last); }
+
+// Whether the name by which it was opened is gone. Any other link to it is somebody's backup.
+bool was_removed(const Descriptor& file) {
+  std::error_code unknown;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get()), unknown)
+      .native()
+      .ends_with(" (deleted)");
+}
 
 }  // namespace
 
@@ -28,6 +37,11 @@ bool Succession::prefers(const StoredLog& found, const Recovered& held) const {
   const Recovered& state = found.state();
   if (rank(state) <= rank(held) || rank(state) < rank(readable_)) return false;
   return !has_confirmed_ || (!held.readable && found.end().salt == salt_);
+}
+
+bool Succession::awaits_archive_of(const StoredLog& found) const {
+  return found.damage() == kLacksArchive && last_.value_or(Index()) == Index() &&
+         !readable_.readable;
 }
 
 Result<bool> continues(const StoredLog& found, DurableLog& held) {
@@ -58,19 +72,20 @@ Result<std::unique_ptr<DurableLog>> resume(const DurableLog::Options& options,
   return fail(PSET_SYSTEM_ERROR, "{} was changed while it was being opened", path.string());
 }
 
-Result<> retire(const Descriptor& left, DurableLog& held) {
+Result<bool> retire(const Descriptor& left, DurableLog& held) {
   struct stat old {};
   struct stat copy {};
   if (::fstat(left.get(), &old) != 0 || ::fstat(held.file().descriptor().get(), &copy) != 0)
     return fail_errno("examine the old log");
-  if (old.st_nlink == 0 || FileId(old.st_dev, old.st_ino) == FileId(copy.st_dev, copy.st_ino))
-    return {};
+  if (was_removed(left) || FileId(old.st_dev, old.st_ino) == FileId(copy.st_dev, copy.st_ino))
+    return false;
   const Recovered& state = held.stored().state();
   const log_format::Place end = held.stored().end();
   if (::ftruncate(left.get(), end.offset) != 0) return fail_errno("write the old log");
   const Write last{state.term, false, state.commit, state.last.next()};
   return write_durably(left, "the old log", end.offset,
-                       state.readable ? log_format::make_record(end, last).bytes : "");
+                       state.readable ? log_format::make_record(end, last).bytes : "")
+      .map([] { return true; });
 }
 
 }  // namespace pset

@@ -14,6 +14,8 @@ class Succession {
   void note(const StoredLog& held);
   // Whether the daemon should start again on `found`. `held` is what it can still read of its own.
   [[nodiscard]] bool prefers(const StoredLog& found, const Recovered& held) const;
+  // Whether `found` may be the first half of a restore, under a daemon that has held nothing.
+  [[nodiscard]] bool awaits_archive_of(const StoredLog& found) const;
 
  private:
   std::optional<Index> last_;
@@ -28,8 +30,8 @@ class Succession {
 [[nodiscard]] Result<std::unique_ptr<DurableLog>> resume(const DurableLog::Options& options,
                                                          const StoredLog& found, DurableLog& held);
 
-// `held` had `left` open. If it has gone on in a copy, and `left` still has a name, this makes
-// `left` a log that is not `readable`.
-[[nodiscard]] Result<> retire(const Descriptor& left, DurableLog& held);
+// `held` had `left` open. If it has gone on in a copy, and `left` was renamed or hidden, this
+// makes `left` a log that is not `readable`, and returns true.
+[[nodiscard]] Result<bool> retire(const Descriptor& left, DurableLog& held);
 
 }  // namespace pset

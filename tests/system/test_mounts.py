@@ -85,3 +85,15 @@ def test_logs_that_a_mount_has_hidden_do_not_pass_for_current(disk):
     assert job.status(1)["state"] == "no quorum"
     assert disk.mount("other")
     eventually(lambda: job.pset(1, "get", "ice").returncode == 0)
+
+
+def test_a_mount_that_comes_and_goes_costs_no_vote(disk):
+    job = disk.job.begin()
+    assert disk.mount("other")
+    eventually(lambda: all_have_said(job, "put it back"))
+    create(job, "ice")
+    assert disk.unmount()
+    create(job, "land")
+    eventually(lambda: all(any(job.dir(node).glob("log.damaged.*")) for node in job.nodes))
+    assert job.pset(1, "get", "ice").returncode == 0
+    assert all_have_said(job, "marked the old one")
