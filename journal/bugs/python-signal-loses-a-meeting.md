@@ -1,8 +1,8 @@
-# A signal's handler could lose a meeting's outcome in Python
+# A signal's handler can lose a meeting's outcome in Python
 
 - **Found by** a model tester, by reading.
-- **Showed as** a repeated `meet` that came to the next meeting.
-- **Cause.** The blocking call dropped its request with the exception, after libpset had given the outcome.
-- **Fix.** The process keeps such a request for the next meeting's call on that name.
-- **Cost.** None.
-- **Tests.** `test_an_interrupted_meetings_outcome_goes_to_the_next_call`.
+- **Shows as** a repeated `meet` that comes to the next meeting.
+- **Cause.** The blocking call drops its request with the exception, after libpset has given the outcome.
+- **Tried.** The binding kept that outcome for the next call. But libpset counted it as collected, so `latest` gave a newer version, and `rebuild` then the older one. That was undone.
+- **Open.** A handler can also raise between the call's return and the use of its result, where no binding can see it. A program that keeps the `Request` loses nothing.
+- **Tests.** `test_an_interrupted_meetings_outcome_goes_to_the_next_call` is expected to fail.

@@ -59,7 +59,6 @@ class Process(Closable):
         super().__init__(pointer)
         self._requests: set[weakref.ref[Request[Any]]] = set()  # a WeakSet has a Python finalizer
         self._gave_out = False
-        self._unseen: list[Request[Meeting]] = []  # meetings that held in interrupted calls
 
     def __enter__(self) -> "Process":
         return self
@@ -111,41 +110,42 @@ class Process(Closable):
 
     def leave(self, *, timeout: float | None = None) -> None:
         """Gives up this process's ranks, and uses no spare."""
-        _finish(self.leave_start(timeout=timeout))
+        _finish(lambda: self.leave_start(timeout=timeout))
 
     def rejoin(self, *, timeout: float | None = None) -> None:
         """Comes back as a spare."""
-        _finish(self.rejoin_start(timeout=timeout))
+        _finish(lambda: self.rejoin_start(timeout=timeout))
 
     def end(self, status: int = 0, reason: str = "", *, timeout: float | None = None) -> None:
         """Ends the job: every wait raises Ended, and the daemons stop."""
-        _finish(self.end_start(status, reason, timeout=timeout))
+        _finish(lambda: self.end_start(status, reason, timeout=timeout))
 
     def latest(self, *, timeout: float | None = None) -> View:
         """A view no older than any change committed before this call."""
-        return _finish(self.latest_start(timeout=timeout))
+        return _finish(lambda: self.latest_start(timeout=timeout))
 
     def lookup(self, name: str, version: int, *, timeout: float | None = None) -> Set:
         """A committed version, unless this process has been given a newer one."""
-        return _finish(self.lookup_start(name, version, timeout=timeout))
+        return _finish(lambda: self.lookup_start(name, version, timeout=timeout))
 
     def history(self, name: str, version: int, *, timeout: float | None = None) -> Set:
         """Any committed version. It can't be met on."""
-        return _finish(self.history_start(name, version, timeout=timeout))
+        return _finish(lambda: self.history_start(name, version, timeout=timeout))
 
     def wait(self, *, timeout: float | None = None) -> Update:
         """The next view."""
-        return _finish(self.wait_start(timeout=timeout))
+        return _finish(lambda: self.wait_start(timeout=timeout))
 
     def meet(self, current: Set, value: int | None = None, *,
              timeout: float | None = None) -> Meeting:
         """Waits for every member. Either all get the same Meeting, or all get Superseded."""
-        return self._attend(self.meet_start(current, value, timeout=timeout))
+        return _finish(lambda: self.meet_start(current, value, timeout=timeout))
 
     def rebuild(self, name: str, value: int | None = None, *, newer_than: int = 0,
                 timeout: float | None = None) -> Meeting:
         """Meets on the newest version until a meeting holds. Spares wait here."""
-        return self._attend(self.rebuild_start(name, value, newer_than=newer_than, timeout=timeout))
+        return _finish(
+            lambda: self.rebuild_start(name, value, newer_than=newer_than, timeout=timeout))
 
     def offer(self, name: str) -> None:
         """Counts as having come, with no value, to the first meeting on every version of `name`."""
@@ -153,11 +153,11 @@ class Process(Closable):
 
     def commit(self, name: str, version: int, value: int, *, timeout: float | None = None) -> None:
         """Keeps a value for meetings at which nobody has one, if name@version is still current."""
-        _finish(self.commit_start(name, version, value, timeout=timeout))
+        _finish(lambda: self.commit_start(name, version, value, timeout=timeout))
 
     def publish(self, change: Change, *, timeout: float | None = None) -> View:
         """Applies all edits in one epoch, or none; at most once, however often it is repeated."""
-        return _finish(self.publish_start(change, timeout=timeout))
+        return _finish(lambda: self.publish_start(change, timeout=timeout))
 
     def leave_start(self, *, timeout: float | None = None) -> Request[None]:
         return self._start(_native.leave_start, request.take_nothing, timeout)
@@ -188,17 +188,13 @@ class Process(Closable):
 
     def meet_start(self, current: Set, value: int | None = None, *,
                    timeout: float | None = None) -> Request[Meeting]:
-        pointer = Set._pointer_of(current)
-        unseen = self._unseen and self._take_unseen(current.name, current.version.__eq__)
-        return unseen or self._start(_native.meet_start, request.take_meeting, timeout, pointer,
-                                     _native.value(value))
+        return self._start(_native.meet_start, request.take_meeting, timeout,
+                           Set._pointer_of(current), _native.value(value))
 
     def rebuild_start(self, name: str, value: int | None = None, *, newer_than: int = 0,
                       timeout: float | None = None) -> Request[Meeting]:
-        unseen = self._take_unseen(name, lambda version: version > newer_than)
-        return unseen or self._start(_native.rebuild_start, request.take_meeting, timeout,
-                                     _native.text(name), _native.value(value),
-                                     _native.unsigned(newer_than, 64))
+        return self._start(_native.rebuild_start, request.take_meeting, timeout, _native.text(name),
+                           _native.value(value), _native.unsigned(newer_than, 64))
 
     def commit_start(self, name: str, version: int, value: int, *,
                      timeout: float | None = None) -> Request[None]:
@@ -209,28 +205,16 @@ class Process(Closable):
         return self._start(_native.publish_start, request.take_view, timeout,
                            Change._pointer_of(change))
 
-    def _attend(self, started: Request[Meeting]) -> Meeting:
-        """A signal's handler may raise after libpset has given the outcome, which it does once."""
-        try:
-            return _finish(started)
-        except BaseException:
-            if started._statuses[0] == 0:
-                self._unseen.append(started)
-            raise
-
-    def _take_unseen(self, name: str, fits: Callable[[int], bool]) -> Request[Meeting] | None:
-        for started in self._unseen:
-            if (met := started.result().set).name == name:
-                wanted = fits(met.version) and self.id in met
-                self._unseen.remove(started)
-                return started if wanted else None
-        return None
-
     def _start(self, function: _native.Int, take: Callable[[Outcome], T],
                timeout: float | None, *arguments: object) -> Request[T]:
         started = self._new_request(take)
-        require(function(self._open(), *arguments, _native.milliseconds(timeout), started._cell))
-        return started
+        limit = _native.milliseconds(timeout)
+        try:
+            require(function(self._open(), *arguments, limit, started._cell))
+            return started
+        except BaseException:
+            started.close()
+            raise
 
     def _new_request(self, take: Callable[[Outcome], T]) -> Request[T]:
         started = Request(self, take)
@@ -261,9 +245,14 @@ def _is_success(code: object) -> bool:
     return code is None or (isinstance(code, int) and code == 0)
 
 
-def _finish(started: Request[T]) -> T:
-    with started:
+def _finish(start: Callable[[], Request[T]]) -> T:
+    # A signal's handler may raise at any call, even of __enter__, and the traceback would keep the
+    # request open. So no call comes between the start and the `try`.
+    started = start()
+    try:
         return started.result()
+    finally:
+        started._release()
 
 
 def use_family(family: str) -> None:
