@@ -7,7 +7,7 @@ import shutil
 import signal
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Iterable, Iterator
@@ -177,7 +177,8 @@ class Injector:
         """As `down`, and each log loses what was not synced, or is left with a torn tail."""
         with self.down(nodes, mid_sync and self.random.random() < 0.5):
             kept = {node: self.cluster.disk(node).cut_power(self.random) for node in nodes}
-            yield
+            with self.span("may_lose_commits") if any(kept.values()) else nullcontext():
+                yield
             # A disk that was spoilt meanwhile has more wrong with it than its tail.
             torn = {node: tail for node, tail in kept.items() if tail and not tail.disk.is_spoilt}
         for node in self.random.sample(list(torn), min(len(torn), 40)):

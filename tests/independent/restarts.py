@@ -168,8 +168,9 @@ def empty_daemon_ends_the_wait(job: Injector) -> None:
 def recover_ends_the_wait(job: Injector) -> None:
     """No disk is bad, so nothing may be lost."""
     with _dead_in_a_power_cut(job) as dead:
-        job.cluster.operate("recover", "--accept-losing-commits",
-                            node=job.random.choice(job.others(dead)))
+        with job.span("may_lose_commits"):
+            job.cluster.operate("recover", "--accept-losing-commits",
+                                node=job.random.choice(job.others(dead)))
         job.calm(FULL_CALM)
 
 

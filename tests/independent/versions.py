@@ -23,8 +23,18 @@ def one_list(record: Record) -> Verdicts:
             yield None if gave == [asked] else f"{call} gave {gave}"
 
 
+def _skips_have_causes(record: Record) -> Verdicts:
+    """Numbers skip only after `pset recover`, or a power cut that tore a log."""
+    cause = min((span.start for span in record.during("may_lose_commits")), default=None)
+    for call in record.calls:
+        if cause is None or call.end + record.skew < cause:
+            yield from (f"{held} follows a skip that has no cause: {call}"
+                        for held in call.sets.values() if row_of(held.version).start > 1)
+
+
 def one_order(record: Record) -> Verdicts:
     """Versions rise with epochs, and a view holds the newest version made by its epoch."""
+    yield from _skips_have_causes(record)
     successors: dict[tuple[str, int], Version] = {}
     versions = record.versions()
     for (_, older), (_, newer) in pairwise(sorted(versions.items())):

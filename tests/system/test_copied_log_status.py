@@ -1,6 +1,7 @@
 """A copy of a log passes for a whole job's only if it is whole."""
 
 import os
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -43,4 +44,6 @@ def test_a_whole_copy_of_an_unfinished_log_from_memory_is_sound(tmp_path):
         finally:
             cluster.close()
     log = run_pset("log", "--dir", tmp_path)
-    assert log.returncode == 0 and "cut short" not in log.stderr
+    undecided = ("pset: its daemons were stopped in mid-work; the last 1 of its entries may be "
+                 "committed, and can't be shown\n")
+    assert log.returncode == 0 and re.sub(r"\d+", "1", log.stderr) in ("", undecided)

@@ -210,6 +210,7 @@ void Cluster::applied(Machine machine, const Applied& applied) {
     reach_changed();
   }
   for (const Change& change : applied.batch.changes) {
+    require(!change.skip || may_skip_, "versions skip, though no commit can have been lost");
     sets_.apply(change);
     if (on_change) on_change(change);
     if (change.hold) held_ = change.hold->held;

@@ -42,6 +42,8 @@ class Cluster {
   Daemon& add_machine();
   // Asks once, through a running daemon.
   void retire(Machine through, const Machines& machines);
+  // Only `pset recover` can make versions skip, since a simulated disk shows no torn record.
+  void note_forced_recovery() { may_skip_ = true; }
 
   Network::CutId cut(const Machines& from, const Machines& to, bool both_ways = true);
   Network::CutId isolate(const Machines& side) { return cut(side, all_but(side)); }
@@ -104,6 +106,7 @@ class Cluster {
   SetModel sets_;
   LeaseCheck leases_;
   bool held_ = false;
+  bool may_skip_ = false;
   size_t retired_ = 0;  // seats, by operators
   std::vector<Host> first_hosts_;
   std::shared_ptr<AppliedDirectory> directory_ = std::make_shared<AppliedDirectory>();  // a giant's

@@ -65,6 +65,7 @@ void Operator::recover(Machine through, std::function<bool()> willing) {
   Daemon& daemon = cluster_.daemon(through);
   if (!daemon.awake() || is_back(through) || !willing()) return;
   timeline_.trace(daemon.name(), "pset recover");
+  cluster_.note_forced_recovery();
   daemon.post([&] { daemon.node().force_recovery(daemon.now()); });
   timeline_.after(kRecoveryInterval,
                   [this, through, willing = std::move(willing)] { recover(through, willing); });

@@ -22,6 +22,14 @@ def a_higher_version_made_earlier(record: Record) -> None:
     alter_set(good(record, "latest")[-1], "ocean", version=10**6, epoch=0)
 
 
+@breaks("one_order")
+def a_skip_without_a_cause(record: Record) -> None:
+    record.spans = [span for span in record.spans if span.kind != "may_lose_commits"]
+    call = good(record, "latest")[-1]
+    call.epoch = max(other.newest_epoch for other in record.calls) + 1
+    alter_set(call, "ocean", version=10**18 + 1, epoch=call.epoch)
+
+
 @breaks("unique_ids")
 def an_id_given_again(record: Record) -> None:
     first, second, *_ = good(record, "attach")

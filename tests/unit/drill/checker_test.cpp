@@ -54,6 +54,13 @@ TEST_F(Checker, RejectsAVersionNumberUsedAgainAfterADelete) {
   EXPECT_THAT(broken(), ElementsAre("no_reuse"));
 }
 
+TEST_F(Checker, RejectsASkipUnlessDaemonsRestartedWithoutAMajority) {
+  version(kScratch, 5'000'001, 3, {2});
+  EXPECT_THAT(broken(), Contains("no_loss"));
+  fault(FaultKind::kDaemonDead, {0, 1, 2}, 3, 4);
+  EXPECT_THAT(broken(), testing::Not(Contains("no_loss")));
+}
+
 TEST_F(Checker, RejectsAnIdUsedAgain) {
   call(Op::kAttach, 0, 20).value = 3;
   EXPECT_THAT(broken(), ElementsAre("no_reuse"));

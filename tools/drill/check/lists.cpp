@@ -2,6 +2,7 @@
 #include <unordered_set>
 
 #include "check/checks.hpp"
+#include "history/skips.hpp"
 
 namespace pset::drill {
 namespace {
@@ -68,6 +69,21 @@ void check_version_order(const Evidence& evidence, uint32_t set, Findings& findi
     }
     deleted = version == 0;
     highest = std::max(highest, version);
+  }
+}
+
+// No drill runs `pset recover`. So a skip takes a kill, which may tear a log, and no majority.
+void check_skips(const Evidence& evidence, Findings& findings) {
+  for (uint32_t node = 0; node < evidence.job.all_nodes; ++node) {
+    for (const Period dead : evidence.timeline.node(node).dead.all()) {
+      if (dead.until != kForever && !evidence.timeline.has_majority(dead.from, dead.until)) return;
+    }
+  }
+  for (uint32_t set = 0; set < evidence.versions.size(); ++set) {
+    const auto& versions = evidence.versions[set];
+    if (versions.empty() || first_in_row(versions.rbegin()->first) == 1) continue;
+    findings.add("no_loss", "{} follows a skip, though no commit can have been lost",
+                 evidence.name(set, versions.rbegin()->first));
   }
 }
 
@@ -164,6 +180,7 @@ void check_ids(const Evidence& evidence, Findings& findings) {
 void check_lists(const Evidence& evidence, Findings& findings) {
   check_one_list(evidence, findings);
   check_one_view(evidence, findings);
+  check_skips(evidence, findings);
   check_nothing_lost(evidence, findings);
   check_whole_repairs(evidence, findings);
   check_ids(evidence, findings);

@@ -177,7 +177,7 @@ void Host::audit(Actor& actor, uint32_t set, uint64_t version) {
     const uint64_t next =
         version + 1 + (version < row ? version : newest - row + 1) * audited / kMostAudited;
     return errands_.fetch(actor, Op::kAudit, set, version, [=, this, &actor](const Call& call) {
-      audit(actor, set, call.ok() ? next : std::max(next, row));
+      audit(actor, set, call.status == PSET_NOT_FOUND ? std::max(next, row) : next);
     });
   }
   report_finished();
