@@ -3,11 +3,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <regex>
 #include <span>
 
 #include "base/duration.hpp"
+#include "cli/daemons.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -20,6 +22,19 @@ std::filesystem::path chosen_directory(const std::string& flag) {
     return std::filesystem::path(home) / ".pset/local";
   }
   throw Failure(PSET_BAD_ARGUMENT, "give --dir, since neither PSET_DIR nor HOME is set");
+}
+
+// $PSET_JOB_ID comes with $PSET_DIR, and says nothing of a local cluster that a rank has started.
+void forget_id_of_outer_job(const std::filesystem::path& dir) {
+  const char* outer = std::getenv("PSET_DIR");
+  if (outer == nullptr || *outer == '\0' || dir == outer) return;
+  const auto is_outer = [&](const std::filesystem::path& folder) {
+    std::error_code missing;
+    return std::filesystem::equivalent(folder, outer, missing);
+  };
+  const std::vector<std::filesystem::path> nodes = daemon_directories(dir);
+  if (nodes[0] != dir && !is_outer(dir) && std::ranges::none_of(nodes, is_outer))
+    ::unsetenv("PSET_JOB_ID");
 }
 
 // Where anybody can make one, a stranger's link could turn a command on any of the user's folders.
@@ -149,7 +164,9 @@ int Commands::parse_and_run(int argc, char** argv) {
   }
   const CLI::App& command = *app_.get_subcommands()[0];
   json_ = command.count("--json") > 0;  // not if it was for run's program
-  return chosen_({checked(chosen_directory(dir_)), Output(json_), program_of(command)});
+  const std::filesystem::path dir = checked(chosen_directory(dir_));
+  forget_id_of_outer_job(dir);
+  return chosen_({dir, Output(json_), program_of(command)});
 }
 
 Failure Commands::explain(const CLI::ParseError& error) const {

@@ -92,7 +92,7 @@ void warn_of_unknown(const pset_view& view, const std::vector<std::string>& name
   }
 }
 
-// Processes are told of the end while its status is still provisional.
+// Processes are told of an end with 0 while that is still provisional.
 int32_t await_final_status(const std::filesystem::path& dir, JobId job) {
   for (;; std::this_thread::sleep_for(kQuickAnswer)) {
     const Result<Daemon> daemon = find_daemon(dir);
@@ -125,6 +125,7 @@ int watch(const Context& context, const WatchOptions& options) {
       context.out.say({{"ending", *next.ended}}, "the job is ending, and waits for its processes");
       return kExitOk;
     }
+    if (next.ended.value_or(0) != 0) return say_ended(*next.ended);
     if (next.ended) return say_ended(await_final_status(context.dir, daemon.status.job));
     if (std::exchange(first, false)) warn_of_unknown(*next.view, options.names);
     const Json change = changes.next(*next.view, next.skipped);

@@ -184,6 +184,7 @@ class NodeWatch {
   Sight look() {
     if (const Result<> ours = check_directory(); !ours) return look_elsewhere(ours.error());
     const auto status = admin::call(dir_, admin::GetStatus{peers_.empty()}, kLookInterval);
+    if (!status && status.error().status == PSET_CONFLICT) return look_elsewhere(status.error());
     if (status && is_another(status->job)) {
       return look_elsewhere(
           Error{PSET_CONFLICT, fmt::format("another run has taken {}", dir_.string())});

@@ -48,6 +48,8 @@ JobLog::JobLog(const fs::path& dir) {
     }
   } else {
     read_alone(dir);
+    if (daemon.error().status == PSET_CONFLICT && !gap_.empty())
+      gap_ += "; " + daemon.error().message;
   }
   if (log_ && !log_->damage().empty() && told_.empty())
     lack("showing the log up to its damage: " + log_->damage());
