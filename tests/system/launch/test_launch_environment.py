@@ -198,7 +198,9 @@ def test_a_world_of_another_job_commits_nothing(start_world):
     earlier = environments(start_world(program=TELL))[0]
     world = start_world()
     world.ranks()
-    late = subprocess.run([BIN / "pset", "checkpoint", "--dir", world.cluster.node(0), "5"],
-                          env=earlier, capture_output=True, text=True, timeout=PATIENCE_S)
-    assert late.returncode == 1 and "another job" in late.stderr
+    for env, status, words in ((earlier, 2, "PSET_JOB_ID names another"),
+                               (earlier | {"PSET_JOB_ID": ""}, 1, "another job")):
+        late = subprocess.run([BIN / "pset", "checkpoint", "--dir", world.cluster.node(0), "5"],
+                              env=env, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert late.returncode == status and words in late.stderr
     world.finish()
