@@ -40,7 +40,8 @@ struct Message {
   uint64_t round = 0;
   CheckpointId id;      // in a roll call, the highest that can't be committed
   std::string failure;  // empty if every rank has both copies
-  PSET_FIELDS(world, round, id, failure)
+  bool misfit = false;  // some rank has changed its sets between its start and its seal
+  PSET_FIELDS(world, round, id, failure, misfit)
 };
 
 // ---- Effects. Some name the event that answers them. ----

@@ -4,24 +4,35 @@
 #include "local/admin.hpp"
 
 namespace pset::keep {
+namespace {
 
 constexpr size_t kOthersAtOnce = 16;
 
+bool is_refusal(const Error& error) {
+  return error.message.ends_with(std::make_error_code(std::errc::connection_refused).message());
+}
+
+}  // namespace
+
 bool Handover::is_awaited() {
   const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
-  if (!status) return status.error().status == PSET_TIMED_OUT;
+  if (status) status_ = *status;
+  if (!status_) return status.error().status == PSET_TIMED_OUT;
+  const std::vector<admin::Seat>& roster = status_->roster;
+  const bool in_touch = status && status->in_touch;
+  threads_.reap();
+  const std::lock_guard lock(mutex_);
+  // Out of touch the roster may be old, and only the others can tell that they have left too.
   const auto stays = [&](const admin::Seat& seat) {
-    return seat.launched && seat.keeper != settings_.identity.address;
+    return seat.launched && seat.keeper && seat.keeper != settings_.identity.address &&
+           (in_touch || !gone_.contains(*seat.keeper));
   };
-  const std::optional<MemoryCheckpoint>& last = status->in_memory;
-  if (!last || last->fate == MemoryCheckpoint::Fate::kLost || status->ended || status->ending ||
-      !status->in_touch || std::ranges::none_of(status->roster, stays) ||
-      threads_.stop_descriptor() < 0) {
+  const std::optional<MemoryCheckpoint>& last = status_->in_memory;
+  if (!last || last->fate == MemoryCheckpoint::Fate::kLost || status_->ended || status_->ending ||
+      std::ranges::none_of(roster, stays) || threads_.stop_descriptor() < 0) {
     return false;
   }
   const CheckpointId id = last->id;
-  threads_.reap();
-  const std::lock_guard lock(mutex_);
   bool awaited = false;
   for_each_number(store_.ranks_of(id), [&](uint32_t rank) {
     if (safe_.contains({id, rank})) return;
@@ -30,7 +41,7 @@ bool Handover::is_awaited() {
   });
   // A spare may have had its copy from a third node, so the others are asked in turn.
   for (size_t count = 0; awaited && count < kOthersAtOnce; ++count) {
-    const admin::Seat& seat = status->roster[next_seat_++ % status->roster.size()];
+    const admin::Seat& seat = roster[next_seat_++ % roster.size()];
     if (seat.keeper && stays(seat)) start_asking(*seat.keeper, id);
   }
   return awaited;
@@ -43,6 +54,7 @@ void Handover::start_asking(Address peer, CheckpointId id) {
     const Result<Held> held = ask(settings_.identity, peer, id, threads_.stop_descriptor());
     const std::lock_guard lock(mutex_);
     asking_.erase(peer);
+    if (held ? held->leaving : is_refusal(held.error())) gone_.insert(peer);
     if (held && !held->leaving)
       for_each_number(held->ranks, [&](uint32_t rank) { safe_.insert({id, rank}); });
   });

@@ -4,6 +4,7 @@
 #include "keep/settings.hpp"
 #include "keep/store.hpp"
 #include "keep/threads.hpp"
+#include "local/admin.hpp"
 
 namespace pset::keep {
 
@@ -21,9 +22,11 @@ class Handover {
 
   const Settings& settings_;
   const Store& store_;
+  std::optional<admin::Status> status_;  // the last that the daemon gave
   size_t next_seat_ = 0;
   std::mutex mutex_;
   std::set<Address> asking_;
+  std::set<Address> gone_;  // they are leaving, or listen no more
   std::set<Part> safe_;
   Threads threads_;
 };

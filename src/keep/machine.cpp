@@ -10,6 +10,7 @@ namespace {
 using Fate = MemoryCheckpoint::Fate;
 
 constexpr size_t kMostRunsNamed = 8;
+constexpr const char* kMisfit = "ranks of the world have changed their sets";
 
 // What a node gives to the second fence.
 struct Findings {
@@ -151,7 +152,7 @@ void Machine::agree(const std::vector<std::string_view>& parts) {
   for (const std::string_view part : parts) {
     const Result<Findings> findings = decode<Findings>(part);
     PSET_ASSERT(findings.has_value());
-    if (findings->misfit) return give_up("ranks of the world have changed their sets");
+    if (findings->misfit) return give_up(kMisfit);
     for_each_number(findings->missing, [&](uint32_t rank) { missing.push_back(rank); });
   }
   missing.empty() ? restore(*committed_) : give_up(name_missing(std::move(missing)));
@@ -325,6 +326,7 @@ void Machine::repaired(std::optional<Transfer>& repair, const Result<Checksum>& 
 
 std::optional<Message> Machine::subtree_report() const {
   std::optional<Message> oldest;
+  bool misfit = false;
   const auto add = [&](CheckpointId id, const std::string& failure) {
     const bool differs = oldest && oldest->id != id;
     if (!oldest || id < oldest->id || (id == oldest->id && oldest->failure.empty()))
@@ -334,12 +336,15 @@ std::optional<Message> Machine::subtree_report() const {
   for (const auto& [rank, state] : ranks_) {
     if (!state.open || state.open->state != Transfer::State::kOver) return std::nullopt;
     add(state.open->id, state.open->failure);
+    misfit |= !fits_({state.open->id, rank});
   }
   for (const Address child : placement_.children) {
     const auto report = reports_.find(child);
     if (report == reports_.end()) return std::nullopt;
     add(report->second.id, report->second.failure);
+    misfit |= report->second.misfit;
   }
+  if (oldest) oldest->misfit = misfit;
   return oldest;
 }
 
@@ -369,7 +374,8 @@ void Machine::report() {
     settle(report);
   } else {
     const Fate fate = report.failure.empty() ? Fate::kCommitted : Fate::kDropped;
-    const MemoryCheckpoint checkpoint{world_.set, report.id, world_.size, fate, report.failure};
+    MemoryCheckpoint checkpoint{world_.set, report.id, world_.size, fate, report.failure};
+    if (fate == Fate::kCommitted && report.misfit) checkpoint.why = kMisfit;
     if (fate == Fate::kDropped) effects_.emplace_back(Say{describe(checkpoint)});
     effects_.emplace_back(Record{checkpoint});
   }

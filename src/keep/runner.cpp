@@ -41,6 +41,7 @@ bool has_hung_up(const Descriptor& socket) {
 
 std::optional<MemoryCheckpoint> last_in(const admin::Status& status) {
   std::optional<MemoryCheckpoint> last = status.in_memory;
+  if (last) last->why.clear();  // roles are compared anew: the set that changed may be gone
   const std::optional<WorldCheckpoint>& disk = status.on_disk;
   if (last && disk && disk->index > last->sealed_at && disk->value > last->id.number)
     last->why = fmt::format("checkpoint {} on disk is newer", disk->value);
@@ -75,6 +76,7 @@ Result<> Runner::start(const Runner* before) {
           if (before) discard(before->homes_);
           threads_.spawn([this] { accept_ranks(); });
           threads_.spawn([this] { recall(); });
+          threads_.spawn([this] { watch_homes(); });
         });
       });
 }
@@ -214,7 +216,6 @@ void Runner::on(const StartRanks& start) {
       ready_ = made.has_value();
       news().failure = made ? "" : made.error().message;
     });
-    watch_homes();
   });
 }
 

@@ -21,6 +21,7 @@ void Gate::cancel() {
   check_.reset();
   request_ = {};
   room_request_ = {};
+  told_of_room_ = false;
 }
 
 void Gate::serve(Time now) {
@@ -31,11 +32,19 @@ void Gate::serve(Time now) {
 }
 
 // Ranks would crash at once, and a launcher that left would take its checkpoints in memory along.
+// Without a spare they start all the same, since it may be they who must make the room.
 void Gate::await_room(Time now) {
   if (!scratch_.lacks_room()) step_ = Step::kCheck;
-  if (step_ != Step::kRoom || now < room_due_) return;
+  if (step_ != Step::kRoom) return;
+  const std::optional<Result<>> answer = room_request_.take();
+  if (answer && !*answer && answer->error().status == PSET_CONFLICT && scratch_.has_all_files()) {
+    output_.say("this node stays, with a full /dev/shm: " + answer->error().message);
+    step_ = Step::kCheck;
+    return;
+  }
+  if (now < room_due_) return;
   room_due_ = now + kTimeForRoom;
-  if (!room_request_.is_out())
+  if (!std::exchange(told_of_room_, true))
     output_.say("this node's ranks wait for room in /dev/shm, or for a spare in its place");
   submit(room_request_, plan_.dir, {Swap{swap_.world, "its /dev/shm is full"}});
 }

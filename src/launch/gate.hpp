@@ -45,7 +45,8 @@ class Gate {
   Swap swap_;                 // with no reason if the node is not suspect
   std::optional<Hook> check_;
   Errand<Result<>> request_;
-  Errand<Result<>> room_request_;  // its answer changes nothing
+  Errand<Result<>> room_request_;
+  bool told_of_room_ = false;
 };
 
 }  // namespace pset::launch

@@ -44,6 +44,7 @@ class Scratch {
   // Whether such a file still waits for room, or /dev/shm has been nearly full in the last second.
   // restore() looks again.
   [[nodiscard]] bool lacks_room() const { return !unwritten_.empty() || full_at_.has_value(); }
+  [[nodiscard]] bool has_all_files() const { return unwritten_.empty(); }
   // Removes the folder, and what MPI libraries have left beside ours.
   void remove(const std::filesystem::path& folder);
 

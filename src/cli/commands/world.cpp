@@ -112,7 +112,8 @@ std::optional<AfterCommit> PlannedMove::await_checkpoint(const std::filesystem::
     if (index_of(status.on_disk) > seen) return AfterCommit{world};
     if (status.in_memory && index_of(status.checkpoint) > seen) {
       seen = index_of(status.checkpoint);
-      if (outlives_in_memory(drained, observer, world.name))
+      // A commit with a `why` fits no next world.
+      if (status.in_memory->why.empty() && outlives_in_memory(drained, observer, world.name))
         return AfterCommit{status.in_memory->world, true};
       if (!std::exchange(told, true))
         progress("this move could lose a checkpoint in memory, so it waits for one on disk");

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually, is_running
@@ -12,12 +13,15 @@ import pset
 
 # The launcher of process id P takes no copy while there is a file full.P, and holds one up while
 # there is a file slow.P. It can write none of a world's own files while there is a file brim.P.
+# It sees no free memory while there is a file tight.P.
 NO_ROOM = """
+#define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 static int is(const char* state) {
   char name[32];
@@ -28,6 +32,11 @@ static int is(const char* state) {
 int mkdir(const char* path, mode_t mode) {
   while (strstr(path, "/draft.") && is("slow")) usleep(10000);
   return strstr(path, "/draft.") && is("full") ? errno = ENOSPC, -1 : mkdirat(AT_FDCWD, path, mode);
+}
+int statvfs(const char* path, struct statvfs* space) {
+  const int status = statvfs64(path, (struct statvfs64*)space);
+  if (is("tight")) space->f_bavail = 0;
+  return status;
 }
 int rename(const char* from, const char* to) {
   if (strstr(from, ".new") && is("brim")) return errno = ENOSPC, -1;
@@ -88,6 +97,19 @@ def test_the_world_waits_for_the_only_spare_to_have_room_and_says_so(start_job, 
     assert job.next_world() == restored(10)
 
 
+def test_a_spare_whose_memory_is_emptied_while_it_fetches_begins_again(start_job, preload):
+    job = start_job("--nodes", 3, "--spare-nodes", 1, **preload(NO_ROOM))
+    job.await_spares(2)
+    job.commit(10)
+    full = mark(job, 3, "full")
+    job.cluster.json("drain", 1)
+    eventually(full.read_text)
+    folder = next(job.cluster.node(3).glob("launch-*/*/world.*")).parent.resolve()
+    folder.rename(folder.with_name("removed"))
+    full.unlink()
+    assert job.next_world() == restored(10)
+
+
 def test_a_second_copy_that_failed_is_made_later(start_job, preload):
     job = start_job("--nodes", 3, "--spare-nodes", 1, **preload(NO_ROOM))
     job.await_spares(2)
@@ -121,6 +143,14 @@ def test_a_launcher_whose_memory_is_full_at_a_restart_waits_for_room(start_job, 
     assert job.next_world() == restored(10)
 
 
+def test_ranks_that_have_filled_the_memory_start_again_if_there_is_no_spare(start_job, preload):
+    job = start_job("--nodes", 1, **preload(NO_ROOM))
+    job.commit(10)
+    eventually(mark(job, 0, "tight").read_text)
+    assert job.crash() == restored(10)
+    job.await_error("this node stays, with a full /dev/shm")
+
+
 def test_launchers_that_are_asked_to_leave_hand_over_the_last_copies(start_job):
     job = start_job("--nodes", 3, "--spare-nodes", 2, "--grace", "10m")
     job.await_spares(4)
@@ -130,6 +160,29 @@ def test_launchers_that_are_asked_to_leave_hand_over_the_last_copies(start_job):
         os.kill(pid, signal.SIGTERM)
     assert job.next_world() == restored(10)
     eventually(lambda: not any(map(is_running, leaving)))
+
+
+@pytest.mark.parametrize("trouble", ["no quorum", "no daemon"])
+def test_a_handover_outlasts_trouble_with_the_daemons(start_job, preload, trouble):
+    job = start_job("--nodes", 1, "--spare-nodes", 2, "--grace", "10m", **preload(NO_ROOM))
+    job.await_spares(12)
+    job.commit(10)
+    slow = [mark(job, node, "slow") for node in (1, 2)]
+    os.kill(leaving := job.world.launcher_pid(0), signal.SIGTERM)
+    eventually(lambda: any(file.read_text() for file in slow))
+    job.cluster.json("hold")
+    down = [0] if trouble == "no daemon" else [1, 2]
+    for node in down:
+        job.cluster.kill_daemon(node)
+    eventually(lambda: job.cluster.pset("status", node=0).returncode != 0)
+    time.sleep(1)  # for the launcher to leave, if it would
+    assert is_running(leaving)
+    for node in down:
+        job.cluster.spawn_daemon(node)
+    for file in slow:
+        file.unlink()
+    assert job.next_world() == restored(10)
+    eventually(lambda: not is_running(leaving))
 
 
 def test_a_launcher_that_is_asked_to_leave_stays_for_the_commit_of_its_seals(start_job):
@@ -198,3 +251,16 @@ def test_a_planned_drain_does_not_take_another_sets_commit_for_the_worlds(start_
         observer.commit("ocean", 1, 99)
     job.commit(7)
     assert "waits for one on disk" in drain.stderr.readline()
+
+
+def test_a_planned_drain_does_not_act_on_a_commit_that_fits_no_next_world(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 1, before="trap 'save 7' USR1")
+    job.await_spares(2)
+    job.cluster.json("publish", "create", "ice", "ocean/0")
+    job.crash()
+    job.cluster.json("publish", "add", "ice", "atmosphere/1")
+    drain = start_drain(job, 1)
+    assert "waits for one on disk" in drain.stderr.readline()
+    drain.kill()
+    job.cluster.json("publish", "delete", "ice")
+    assert job.crash() == restored(7, world=1)
