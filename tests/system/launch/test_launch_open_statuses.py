@@ -1,0 +1,99 @@
+"""Launched jobs that still get a wrong status."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import eventually, is_running, stat_fields
+from task_job import without_pidfds
+from test_launch_program import WHOLE, only, start  # noqa: F401
+
+ONE_NODE = '[[set]]\nname = "all"\nranks = "0-1"\n'
+# The launcher knows a static MPICH by these words. This one never calls its launcher.
+DEAF_MPI = 'const char as_in_mpich[] = "Attempting to use an MPI routine"; int main() {}'
+STATIC_WRAPPER = r"""#include <stdio.h>
+    #include <sys/wait.h>
+    #include <unistd.h>
+    int main(int argc, char** argv) {
+      dprintf(1, "ready\n");
+      while (access("go", F_OK) != 0) usleep(10000);
+      if (fork() == 0) return execv(argv[1], argv + 1);
+      int status = 1;
+      wait(&status);
+      fputc('.', fopen("ran", "a"));
+      return status != 0;
+    }"""
+
+
+def build_static(program, source):
+    subprocess.run(["cc", "-static", "-xc", "-", "-o", program], input=source, text=True,
+                   check=True)
+    return program
+
+
+@pytest.mark.xfail(reason="it passes for the first program's helper", match="assert 0 == 3")
+@only("mpich")
+def test_a_second_programs_early_failure_counts_while_the_first_runs(start, model):  # noqa: F811
+    world = start(f"""{model} {WHOLE} touch=first$PSET_WORLD_RANK await=second$PSET_WORLD_RANK &
+        until [ -e first$PSET_WORLD_RANK ]; do sleep 0.05; done
+        {model} exit=3; touch second$PSET_WORLD_RANK; wait""")
+    assert world.status() == 3
+
+
+@pytest.mark.xfail(reason="it passes for an agent that may stay", match="assert 0 != 0")
+@only("mpich")
+def test_a_job_has_not_succeeded_before_its_detached_model_starts(start, model):  # noqa: F811
+    world = start(f"""{model} {WHOLE}
+        setsid sh -c 'echo $$ >>detached; touch up$PSET_WORLD_RANK
+            until [ -e go ]; do sleep 0.05; done; exec {model} exit=3' &>/dev/null &
+        until [ -e up$PSET_WORLD_RANK ]; do sleep 0.05; done""", "--linger=2s")
+    folder = world.cluster.folder
+    try:
+        assert world.status() != 0
+    finally:
+        (folder / "go").touch()
+        pids = list(map(int, (folder / "detached").read_text().split()))
+        eventually(lambda: not any(map(is_running, pids)))
+
+
+@pytest.mark.xfail(reason="no restart clears a launcher's loss", match="assert 74 == 0")
+@only("mpich")
+def test_a_restart_undoes_an_unseen_exit(start, model, compile_mpi):  # noqa: F811
+    unseen = compile_mpi("mpich", """#include <mpi.h>
+        #include <unistd.h>
+        int main() { MPI_Init(0, 0); MPI_Finalize(); execle("/bin/true", "true", NULL, NULL); }""")
+    world = without_pidfds(start, script=f"""case $PSET_RESTARTS$PSET_WORLD_RANK in
+        00) exec {model} init finalize await=crash raise=9;;
+        01) exec env -u LD_PRELOAD sh -c 'LD_PRELOAD=$0 {unseen}; :' "$LD_PRELOAD";;
+        *) exec {model} {WHOLE} say=result;;
+        esac""")
+    eventually(lambda: "--trust-wrapper" in world.errors.read_text())
+    (world.cluster.folder / "crash").touch()
+    status = world.status()
+    assert world.output.read_text().count("result") == 2
+    assert status == 0
+
+
+@pytest.mark.xfail(reason="the other program's MPI_Init passes for its", match="assert 0 != 0")
+@only("mpich")
+def test_a_static_mpi_that_ignores_its_variables_fails_after_a_sound_program(
+        start, model, tmp_path):  # noqa: F811
+    assert start(f"{model} {WHOLE} && {build_static(tmp_path / 'deaf', DEAF_MPI)}").status() != 0
+
+
+@pytest.mark.xfail(reason="nothing reports it, and no look sees it", match="assert 0 != 0")
+def test_a_brief_static_mpi_that_never_calls_fails_behind_a_static_wrapper(start_world, tmp_path):
+    world = start_world("--nodes", 1, "--node-timeout=60s", "--process-timeout=120s",
+                        layout=ONE_NODE,
+                        program=[build_static(tmp_path / "wrapper", STATIC_WRAPPER),
+                                 build_static(tmp_path / "deaf", DEAF_MPI)])
+    eventually(lambda: world.output.read_text().count("ready") == 2)
+    # Both programs run between two of the launcher's looks.
+    launcher, ran = world.launcher_pid(0), world.cluster.folder / "ran"
+    os.kill(launcher, signal.SIGSTOP)
+    eventually(lambda: stat_fields(launcher)[0] == "T")
+    (world.cluster.folder / "go").touch()
+    eventually(lambda: ran.exists() and ran.read_text() == "..")
+    os.kill(launcher, signal.SIGCONT)
+    assert world.status() != 0
