@@ -195,6 +195,8 @@ if me.id == 1:
     me.publish(pset.Change().remove(ocean, [2]))
     me.leave()
 else:
+    while me.id in me.latest()["ocean"]:
+        pass
     me.rebuild("ocean", newer_than=ocean.version)"""
     run = cluster.start_pset("run", "--layout", layout, "--patience", "1s", "--",
                              sys.executable, "-c", program)

@@ -184,9 +184,12 @@ def test_only_mpis_own_new_files_are_removed(start_world):
     try:
         notes.mkdir()
         for path in old:
-            path.touch()
-            os.utime(path, (0, 0))
-        assert start_world(script=f"touch {new} {litter}").status() == 0
+            draft = path if path == notes else shared / tag  # other tests' launchers sweep too
+            draft.touch()
+            os.utime(draft, (0, 0))
+            draft.rename(path)
+        # Not touch, which fails if a node that has finished removes the file under it.
+        assert start_world(script=f": >{new} >{litter}").status() == 0
         assert all(path.exists() for path in [*old, new]) and not litter.exists()
     finally:
         subprocess.run(["rm", "-rf", *old, new, litter])
