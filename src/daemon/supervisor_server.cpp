@@ -138,6 +138,7 @@ Supervision SupervisorServer::sum_up(Time now, NodeId self) const {
       stake = directory.ended() && !has_members_on(directory, self) ? Stake::kNone : Stake::kRanks;
     summary.stake = std::max(summary.stake, stake);
     if (report.exit && !connection.exit_is_logged) summary.exits.push_back(*report.exit);
+    for (const Run& run : report.finished) summary.finished.push_back(run);
   }
   const Stake logged = directory.job_status().stake_of(self);
   if (owns_stake_ || logged <= summary.stake) return summary;

@@ -53,7 +53,7 @@ void Directory::note_losses(const Change& change, Index index) {
     for_each_number(departed.processes, [&](uint32_t number) {
       const ProcessId id(number);
       if (processes_.is_live(id) && !processes_.is_spare(id) && family_of(id) != slots)
-        open_repairs_.note_loss(index);
+        open_repairs_.note_loss(index, id, departed.cause);
     });
   }
 }

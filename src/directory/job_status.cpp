@@ -11,6 +11,7 @@ void JobStatus::apply(const StatusChange& change) {
   if (!loss_) loss_ = change.loss;
   provisional_ = provisional_ || change.provisional;
   if (!conclusion_) conclusion_ = change.conclusion;
+  if (!caller_) caller_ = change.caller;
 }
 
 Stake JobStatus::stake_of(NodeId node) const {

@@ -24,6 +24,13 @@ struct NodeStake {
   PSET_FIELDS(node, stake)
 };
 
+// The caller of pset_end.
+struct EndCaller {
+  ProcessId process;
+  Epoch seen;  // the newest that it had been given
+  PSET_FIELDS(process, seen)
+};
+
 // The part of a Change that bears on the status.
 struct StatusChange {
   std::optional<NodeStake> stake;
@@ -31,7 +38,9 @@ struct StatusChange {
   std::vector<RankExit> exits;  // for readers of the log
   bool provisional = false;     // the change's `end` is
   std::optional<End> conclusion;
-  PSET_FIELDS(stake, loss, exits, provisional, conclusion)
+  std::optional<EndCaller> caller;  // of an end that lacks results, unless exits with 0 follow
+  Runs finished;                    // as in Supervision
+  PSET_FIELDS(stake, loss, exits, provisional, conclusion, caller, finished)
 };
 
 class JobStatus {
@@ -48,6 +57,7 @@ class JobStatus {
   [[nodiscard]] bool is_pending() const { return provisional_ && !conclusion_; }
   // Only of an end that was provisional: see Directory::concluded().
   [[nodiscard]] const std::optional<End>& conclusion() const { return conclusion_; }
+  [[nodiscard]] const std::optional<EndCaller>& caller() const { return caller_; }
 
  private:
   Bitmap awaited_;
@@ -55,9 +65,10 @@ class JobStatus {
   std::optional<End> loss_;
   bool provisional_ = false;
   std::optional<End> conclusion_;
+  std::optional<EndCaller> caller_;
 
  public:
-  PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_)
+  PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_, caller_)
 };
 
 }  // namespace pset

@@ -38,6 +38,17 @@ std::optional<Family> launchers_family(const Directory& directory) {
   return std::nullopt;
 }
 
+// The one named family that holds no rank, and for which the layout has no set.
+template <class Counts>
+std::optional<Family> idle_program(const Directory& directory, const Counts& spares) {
+  std::set<Family> idle;
+  for (const auto& [family, count] : spares) {
+    if (family != Family() && count == directory.live_count_of(family)) idle.insert(family);
+  }
+  for (const auto& [set, family] : directory.layout_families()) idle.erase(family);
+  return only_one(idle);
+}
+
 }  // namespace
 
 Kind kind_of(const Directory& directory, ProcessId process) {
@@ -76,6 +87,9 @@ void Needs::note(ProcessId member, std::string_view set, pset_repair repair) {
   if (family.value_or(Family()) != Family() || !is_late(set)) return;
   if (const std::optional<Family> slots = family ? std::nullopt : launchers_family(directory_)) {
     guessed_.try_emplace(member, *slots);
+  } else if (const auto named =
+                 family ? std::nullopt : idle_program(directory_, strangers().spares)) {
+    guessed_.try_emplace(member, *named);
   } else {
     awaited_.insert(member);
   }

@@ -62,6 +62,7 @@ struct Need {
 //
 // A set of which nobody came in time may be a late program's. So each of its ranks waits for its
 // own process, unless the layout or those latecomers name a family, or the job is the launchers'.
+// Nor does it wait if just one named family holds no rank: that is the late program.
 class Needs {
  public:
   // `directory` must outlive it, and not change meanwhile.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "directory/process_table.hpp"
 #include "directory/view.hpp"
 
 namespace pset {
@@ -14,30 +15,43 @@ namespace pset {
 class OpenRepairs {
  public:
   // A member fails or is put out in this entry, whose next epoch is then its repair.
-  void note_loss(Index index) { lost_in_ = index; }
+  void note_loss(Index index, ProcessId member, Cause cause);
   // `view` has the change already.
   void apply(Index index, const Change& change, const View& view);
 
-  // What takes the place of status 0, for a caller that has been given nothing after `seen`. One
-  // who has seen a set shrink needs no meeting to know that the work is done.
-  [[nodiscard]] std::optional<End> loss(Epoch seen) const;
+  // What takes the place of status 0, for that caller of pset_end. One who has seen a set shrink
+  // needs no meeting to know that the work is done. A member whose task exited with 0 is not lost.
+  [[nodiscard]] std::optional<End> loss(const EndCaller& caller, const Runs& unlogged = {}) const;
 
  private:
   struct Repair {
     std::vector<std::string> sets;
     Epoch epoch;
     bool only_shrank = false;
-    PSET_FIELDS(sets, epoch, only_shrank)
+    std::vector<ProcessId> lost;  // 0 for those that were put out, which no exit excuses
+    PSET_FIELDS(sets, epoch, only_shrank, lost)
+  };
+  // A repair's meeting. Offers can make one hold though nobody has heard of it.
+  struct Mending {
+    std::string set;
+    Epoch epoch;
+    std::optional<Runs> members;  // none if offers alone made it hold: then any caller must see it
+    std::vector<ProcessId> lost;
+    PSET_FIELDS(set, epoch, members, lost)
   };
 
   void open(const Change& change, const View& view);
-  void close(const std::string& met, const View& view);
+  void close(const std::string& met, const View& view, bool by_offers);
 
   std::vector<Repair> open_;
   Index lost_in_;
+  std::vector<ProcessId> lost_;  // in that entry
+  Index changed_in_;             // the last entry that changed a set
+  std::vector<Mending> mendings_;
+  RunTable<uint32_t> finished_;  // 1 for each process of a task that exited with 0
 
  public:
-  PSET_ALL_FIELDS(open_, lost_in_)
+  PSET_ALL_FIELDS(open_, lost_in_, lost_, changed_in_, mendings_, finished_)
 };
 
 }  // namespace pset

@@ -75,9 +75,11 @@ size_t weight_of(const Request& request) {
                edit.parents.size() * sizeof(SetName);
     }
   }
-  if (const auto* supervision = std::get_if<Supervision>(&request.action))
+  if (const auto* supervision = std::get_if<Supervision>(&request.action)) {
+    bytes += supervision->finished.size() * sizeof(Run);
     for (const RankExit& exit : supervision->exits)
       bytes += sizeof(RankExit) + exit.processes.size() * sizeof(Run);
+  }
   return bytes;
 }
 

@@ -124,7 +124,8 @@ struct Supervision {
   bool died = false;  // one went without a report
   std::optional<End> loss;
   std::vector<RankExit> exits;
-  PSET_FIELDS(stake, died, loss, exits)
+  Runs finished;  // the processes of tasks that have exited with 0
+  PSET_FIELDS(stake, died, loss, exits, finished)
 };
 
 // Stops or resumes evictions for silence.

@@ -25,6 +25,11 @@ void SupervisorLink::note_loss(End loss) {
   ask();
 }
 
+void SupervisorLink::note_finished(const Runs& processes) {
+  for_each_number(processes, [&](uint32_t id) { append(report_.finished, id); });
+  ask();
+}
+
 void SupervisorLink::log_exit(const RankExit& exit) {
   report_.exit = exit;
   ask();

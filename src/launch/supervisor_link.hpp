@@ -17,6 +17,7 @@ class SupervisorLink {
   void set_stake(Stake stake);
   // The job gets this status in place of 0. Only the first loss counts.
   void note_loss(End loss);
+  void note_finished(const Runs& processes);
   void log_exit(const RankExit& exit);
   // Returns its place in ranks().
   size_t add_rank(Label label);

@@ -54,7 +54,8 @@ struct Report {
   std::optional<RankExit> exit;  // to be logged
   std::vector<Rank> ranks;
   std::string memo;  // the last that a Notice had
-  PSET_FIELDS(number, job, stake, loss, exit, ranks, memo)
+  Runs finished;     // as in Supervision; logged with the next stake or exit
+  PSET_FIELDS(number, job, stake, loss, exit, ranks, memo, finished)
 };
 
 // From the daemon.

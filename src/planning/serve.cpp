@@ -151,14 +151,19 @@ class Server {
     if (end.only_at && end.only_at != directory_.view().epoch())
       return fail(PSET_CONFLICT, "the job's sets have changed since its exits were judged");
     const JobStatus& status = directory_.job_status();
+    const EndCaller caller{request.author, request.seen};
     std::optional<End> loss =
-        end.by_program ? directory_.open_repairs().loss(request.seen) : std::nullopt;
+        end.by_program ? directory_.open_repairs().loss(caller) : std::nullopt;
+    // Supervisors may yet report that those members had finished.
+    const bool is_in_doubt = loss && !status.loss() && !status.awaited().empty();
+    if (is_in_doubt) loss.reset();
     if (!loss) loss = loss_of_a_program(directory_);
     Change change{.end = end, .author = request.author};
     if (directory_.ended()) {
       change = {.status = {{.conclusion = status.loss().value_or(end)}}};
     } else if (end.status == 0 && (loss || status.loss() || !status.awaited().empty())) {
       change.status = {.loss = loss, .provisional = true};
+      if (is_in_doubt) change.status->caller = caller;
       if (status.awaited().empty())
         change.status->conclusion = status.loss() ? status.loss() : loss;
     }
@@ -170,6 +175,7 @@ class Server {
     const NodeId node = request.node;
     if (node.value >= kMaxNodes) return fail(PSET_BAD_ARGUMENT, "there is no node {}", node.value);
     StatusChange change{NodeStake{node, word.stake}, word.loss, word.exits};
+    change.finished = word.finished;
     // Before the end, results that are still at stake are another supervisor's.
     const bool others_hold_them = word.stake == Stake::kResults && !directory_.ended();
     if (word.died && !word.loss && !others_hold_them && may_hold_results(directory_, node))
@@ -177,8 +183,13 @@ class Server {
     if (change.loss) change.loss->reason.insert(0, fmt::format("on node {}, ", node.value));
     JobStatus next = directory_.job_status();
     next.apply(change);
-    if (next.is_pending() && next.awaited().empty())
-      change.conclusion = next.loss() ? next.loss() : directory_.ended();
+    if (next.is_pending() && next.awaited().empty()) {
+      std::optional<End> loss;
+      if (const std::optional<EndCaller>& caller = next.caller(); caller)
+        loss = directory_.open_repairs().loss(*caller, word.finished);
+      if (!loss) loss = next.loss();  // which came later, and may be its consequence
+      change.conclusion = loss ? loss : directory_.ended();
+    }
     batch_.writer().add({.status = std::move(change)});
     return {};
   }

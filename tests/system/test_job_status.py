@@ -56,6 +56,16 @@ if rank != 1:
     assert job.status() == 74 and "had not met again" in job.reason
 
 
+def test_a_rank_that_exits_with_0_before_the_end_is_not_lost(start):
+    job = start("""
+while rank == 0 and me.check(ocean) != pset.State.CHANGED:
+    time.sleep(0.02)
+if rank != 1:
+    end()""", wrapper=["sh", "-c", '[ "$PSET_RANK" = 2 ] || exec "$@"', "sh"])  # no spare
+    job.go()
+    assert job.status() == 0 and job.has("results")
+
+
 def test_one_ranks_failure_does_not_cut_anothers_writing_short(start):
     job = start("end(); rank == 0 and sys.exit(3)", flags=["--grace", "0.1s"])
     job.stays_open(3)

@@ -115,6 +115,8 @@ std::vector<RankExit> Tasks::serve() {
     if (task.phase == Phase::kLingering && left.empty()) {
       task.phase = Phase::kOver;
       over.push_back(exit_of(task));
+      if (over.back().status == 0 && task.stopped_by == 0)
+        task.link.note_finished(over.back().processes);
       if (options_.is_one_of_many) task.link.log_exit(over.back());
     }
     deliver_warnings(task);

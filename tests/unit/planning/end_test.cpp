@@ -72,6 +72,23 @@ TEST(EndAfterALoss, IsCleanInASetThatShrankOnlyIfItsCallerHasSeenThat) {
   }
 }
 
+TEST(EndAfterALoss, IsCleanAfterAMeetingByOffersOnlyIfItsCallerHasSeenThat) {
+  for (const bool seen : {false, true}) {
+    for (const bool spare_offers : {false, true}) {
+      Job job(R"(set = [{name = "all", ranks = "0-2"}])", 4);
+      meet(job, "all");
+      job.arrive(SetName{"all"}, 0, {1, 2, 3});
+      if (spare_offers) job.arrive(SetName{"all"}, 0, {4});
+      const Epoch before = job.view().epoch();
+      job.kill({3});
+      if (!spare_offers) job.arrive(job.current("all"), 1, {4});
+      job.settle();
+      ASSERT_EQ(job.view().meetings("all"), 1U);
+      EXPECT_EQ(status_after_end(job, seen ? job.view().epoch() : before), seen ? 0 : kResultsLost);
+    }
+  }
+}
+
 TEST(EndAfterALoss, IsCleanIfItWasASpareOrLeftOrItsSetsNeverMeet) {
   Job job(kCoupled, 7);
   meet(job, "ocean");

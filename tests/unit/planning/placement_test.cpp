@@ -373,8 +373,7 @@ TEST(LateProgram, GetsItsRanksThoughItIsOfAnotherFamilyThanThoseWhoCame) {
     job.pass(10s);
     const uint32_t late = job.attach({.label = {launch, 1}, .family = Family(22)}, 1);
     job.pass(5s);
-    EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(1, launch == 0 ? late : 0))
-        << sets << launch;
+    EXPECT_THAT(ids_of(*job.view().find("all")), ElementsAre(1, late)) << sets << launch;
   }
 }
 
