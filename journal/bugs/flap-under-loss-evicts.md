@@ -25,3 +25,6 @@ Evictions in simulated flaps of 0.5 s under 20% loss, where half of the peers st
 One of 3,000 hiccup seeds, 45220890, evicts before and after the fix. A restarted daemon lost four pulls of its admission and then stalled, with a timeout of 1 s. That is a known miss since 0.4.0.
 
 **Cost.** A frozen daemon to which one witness has no path goes up to 0.5 s later. A node that dies for good just after a flap can go 1 s later.
+
+The simulator's draws have since changed, and that seed no longer plays the lost pulls. They are not fixed, and none of 15,000 such seeds plays them.
+Seed 45220380 now stands for this kind: flaps under packet loss, with a process timeout of 1 s.

@@ -52,10 +52,10 @@ def play_hiccups(seed):
                     "lose the carrier"], check=True)
 
 
-@pytest.mark.xfail(reason="the lost pulls and a stall add up to the process timeout of 1 s",
+@pytest.mark.xfail(reason="flaps and lost packets add up to the process timeout of 1 s",
                    match="false eviction")
-def test_lost_pulls_of_its_admission_do_not_evict_a_restarted_daemon():
-    play_hiccups("45220890")
+def test_flaps_under_packet_loss_evict_nobody_at_a_short_timeout():
+    play_hiccups("45220380")
 
 
 def test_replies_that_are_lost_after_a_flap_evict_nobody():
