@@ -143,6 +143,7 @@ Machine leave_one_best_log(Stage& stage) {
 
 // As `pset recover` does, for ten seconds.
 bool recover(Stage& stage, Daemon& asked) {
+  stage.cluster.note_forced_recovery();
   for (int word = 0; word < 20; ++word) {
     asked.post([&] { asked.node().force_recovery(asked.now()); });
     const auto is_back = [&] { return asked.status().in_touch && asked.status().good_standing; };
