@@ -32,4 +32,4 @@ These still get the wrapper's status, since their twins are everyday jobs.
 - **Judging only the last caller of `MPI_Init`.** The crossed system test showed a program that left MPI with 0, hidden by the next one's start. Each caller now needs a finalization of its own.
 - **Telling helpers by a look at their parent.** A launcher that lags finds the parent gone. The order of the reports decides instead: what began before a caller's last word was its helper.
 - **Giving the status of `system()` to whichever program had gone.** That was once the very program that had called it.
-- **Counting every shell's missing command, and every command without the library.** A model tester showed that this failed `os.system("/opt/tool")` and `env -u LD_PRELOAD hostname`. A program's own `sh -c` no longer counts, and only a shell or a script makes pset blind.
+- **Counting every shell's missing command, and every command without the library.** A model tester showed that this failed `os.system("/opt/tool")` and `env -u LD_PRELOAD hostname`. A program's own `sh -c` no longer counts, and only what has MPI or can start another program makes pset blind.

@@ -246,7 +246,11 @@ void Client::advance_rebuild(Time now, OpenCall& open, const RebuildCall& call) 
     return;
   }
   if (session_.forewarning.dooms(set->id)) return arrive_early(now, *open.attachment, *set, call);
-  if (set->id.version < call.newer_than) return;
+  if (set->id.version < call.newer_than) {
+    // That meeting can't complete. It shows the job that a member waits for the vacant rank.
+    if (set->members.vacancies() != 0) arrive(now, *open.attachment, *set, call.value);
+    return;
+  }
   const bool astray =
       attendance.has_spent_offer(call.name) && set->members.rank_of(open.attachment->id);
   if (set->id.version > call.newer_than && !astray) {

@@ -87,12 +87,58 @@ def test_a_finished_ranks_vacancy_ends_no_job_whose_members_work(job, command):
     assert (worker.wait(PATIENCE_S), ender.wait(PATIENCE_S), job.status()) == (0, 0, 0)
 
 
-def test_a_worker_that_waits_for_a_finished_rank_is_a_stall(job):
+@pytest.mark.parametrize("call", [
+    "me.rebuild('world', newer_than=1)", "me.rebuild('world', newer_than=50)",
+    pytest.param("while True: me.wait()", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="no daemon can tell pset_wait from work"))],
+    ids=["next", "far", "wait"])
+def test_a_worker_that_waits_for_a_finished_rank_is_a_stall(job, call):
     job.up(TWO)
-    job.task("PSET_RANK=1", "me = pset.attach(); me.rebuild('world'); mark('met')\n"
-                            "me.rebuild('world', newer_than=1)")
+    job.task("PSET_RANK=1", f"me = pset.attach(); me.rebuild('world'); mark('met')\n{call}")
     job.task("PSET_RANK=0", "me = pset.attach(); me.rebuild('world'); until('met')")
-    assert job.start("wait", "--stall", "1s").wait(PATIENCE_S) == 75
+    job.until("met")
+    assert job.start("wait", "--stall", "1s", "--timeout", "20s").wait(PATIENCE_S) == 75
+
+
+def test_a_wrappers_last_step_is_no_stall(job):
+    job.up(TWO)
+    for rank in 0, 1:
+        job.start("task", "--", "sh", "-c", '"$@"; >ran$0; until [ -e go ]; do sleep 0.1; done',
+                  str(rank), *python("me = pset.attach(); me.rebuild('world')"), node=rank,
+                  before=["env", f"PSET_RANK={rank}"])
+    job.until("ran0")
+    job.until("ran1")
+    waiter = job.start("wait", "--stall", "3s")
+    stays(waiter, 7)
+    job.mark("go")
+    assert waiter.wait(PATIENCE_S) == 0
+
+
+def test_a_spare_that_waits_for_a_vacant_rank_does_not_put_off_the_end_for_ever(job):
+    job.up(TWO)
+    meet = "me = pset.attach(); me.rebuild('world'); sys.exit(3)"
+    for task in [job.task(f"PSET_RANK={rank}", meet) for rank in (0, 1)]:
+        assert task.wait(PATIENCE_S) == 3
+    job.task("PSET_RANK=2", "me = pset.attach(); mark('up'); me.rebuild('world')", 2)
+    job.until("up")
+    assert job.status_by_exits() == 3
+
+
+def test_a_task_is_refused_a_wait_for_its_own_exit(job):
+    job.up(ONE)
+    task = job.start("task", "--", "sh", "-c", '"$@"; "$0" end --by-exits', BIN / "pset",
+                     *python("pset.attach().leave()"), before=["env", "PSET_RANK=0"])
+    assert (task.wait(PATIENCE_S), job.status_by_exits()) == (2, 2)
+
+
+def test_a_program_that_attaches_after_its_tasks_exit_has_not_finished_by_leaving(job):
+    script = """if [ $PSET_RANK = 0 ]; then exec "$@"; fi
+                exec setsid -f sh -c 'sleep 2; exec "$@"' sh "$@" """
+    run = job.run(TWO, "--", "sh", "-c", script, "sh", *python(
+        "me = pset.attach(); me.rebuild('world'); me.leave()\n"
+        "if os.environ['PSET_RANK'] == '1': mark('left'); sys.exit(3)\nuntil('left')"))
+    assert run.wait(PATIENCE_S) in (1, 3)
+    assert (job.cluster.folder / "left").exists()
 
 
 def test_pset_run_waits_for_an_added_member_and_counts_its_exit(job):

@@ -6,6 +6,7 @@
 #include "cli/daemons.hpp"
 #include "cli/node_names.hpp"
 #include "cli/run/run_status.hpp"
+#include "cli/which_run.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -133,13 +134,22 @@ int release(const Context& context, const NoOptions& /*options*/) {
 struct EndOptions {
   End end;
   bool by_exits = false;
+  Duration patience = std::chrono::seconds(10);
 };
 
 // A job in which a member works has not ended by exits.
-End await_end_by_exits(const std::filesystem::path& dir, admin::Status& status) {
+End await_end_by_exits(const std::filesystem::path& dir, Duration patience, admin::Status& status) {
+  Time moved_at = current_time();
   for (bool told = false; !status.ending && !status.ended;) {
+    if (is_part_of_a_rank(status.job)) {
+      throw Failure(PSET_BAD_ARGUMENT,
+                    "--by-exits would wait for this task's own exit; run it outside the tasks");
+    }
     const ExitVerdict exits = judge_logged_exits(dir);
     if (!exits.is_early) return exits.end(kAllHaveExited);
+    if (!exits.is_blocked) moved_at = current_time();
+    if (exits.is_blocked && current_time() - moved_at >= patience)
+      return exits.end("every member waited for a vacant rank");
     if (!std::exchange(told, true)) progress(kWaitingForMembers);
     do {
       std::this_thread::sleep_for(kLookInterval);
@@ -155,7 +165,7 @@ int end(const Context& context, const EndOptions& options) {
   admin::Status status = daemon.status;
   End request = options.end;
   while (true) {
-    if (options.by_exits) request = await_end_by_exits(context.dir, status);
+    if (options.by_exits) request = await_end_by_exits(context.dir, options.patience, status);
     if (request.status == 0 && (status.ending || (status.ended && !daemon.status.ended))) break;
     Result<admin::Status> after = call_patiently(daemon.dir, admin::Submit{request});
     if (!after && after.error().status == PSET_CONFLICT && request.only_at) continue;
@@ -207,6 +217,8 @@ void add_controls(Commands& commands) {
       .add_flag("--by-exits", ending.options.by_exits,
                 "Wait until no member works, and go by the tasks' exits")
       ->excludes("--status", "--reason");
+  add_duration(ending.app, "--patience", ending.options.patience,
+               "With --by-exits: how long all members may wait for a vacant rank");
 }
 
 }  // namespace pset::cli

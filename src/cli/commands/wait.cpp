@@ -91,8 +91,8 @@ bool end_by_exits(const fs::path& dir, Hindrance hindrance) try {
   if (hindrance == Hindrance::kNone) return false;
   while (true) {
     const ExitVerdict exits = judge_logged_exits(dir);
+    if (exits.is_early) return exits.can_go_on && (exits.has_exits || exits.has_writers);
     if (!exits.has_exits) return false;
-    if (exits.is_early) return exits.can_go_on;
     // With other nodes, another run may succeed.
     if (exits.status != 0 && (hindrance == Hindrance::kVacancy || exits.ends_in_node_loss))
       return false;

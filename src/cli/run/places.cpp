@@ -134,7 +134,9 @@ bool Places::has_ended_cleanly(ProcessId process) const {
     return false;  // it was put out, however it exited then
   if (const RankExit* exit = exit_of(process)) return status_of(*exit) == 0;
   const Label label = directory_.process(process).value_or(ProcessRecord()).label;
-  return cause == Cause::kLeft && !(label.launch == 0 && busy_.contains(label.rank));
+  // If its task was over before it attached, it has detached, and nobody will see how it exits.
+  const bool is_in_doubt = busy_.contains(label.rank) || exit_by_label_.contains(label);
+  return cause == Cause::kLeft && !(label.launch == 0 && is_in_doubt);
 }
 
 // To the job, an exit without pset_leave is a crash whatever its status. So a spare may be given a
@@ -180,20 +182,33 @@ bool Places::has_workers() const {
   return any_process([this](ProcessId process) { return is_working(process); });
 }
 
-bool Places::awaits_exit_from(const Bitmap& nodes) const {
-  return any_process([&](ProcessId process) {
-    const std::optional<Cause> cause = directory_.processes().departure(process);
-    if (cause != Cause::kCrashed && cause != Cause::kLeft) return false;
-    if (exit_of(process) != nullptr || held(process) == Held::kNo) return false;
-    const std::optional<ProcessRecord> record = directory_.process(process);
-    // A spare that waits in a finished rank has a stake too, and keeps it for ever.
-    return record && nodes.test(record->node) &&
-           (may_hold_results(directory_, record->node) ||
-            !has_members_on(directory_, record->node));
-  });
+bool Places::is_exit_awaited(ProcessId process, const Bitmap& nodes) const {
+  const std::optional<Cause> cause = directory_.processes().departure(process);
+  if (cause != Cause::kCrashed && cause != Cause::kLeft) return false;
+  if (exit_of(process) != nullptr || held(process) == Held::kNo) return false;
+  const std::optional<ProcessRecord> record = directory_.process(process);
+  // A spare that waits in a finished rank has a stake too, and keeps it for ever.
+  return record && nodes.test(record->node) &&
+         (may_hold_results(directory_, record->node) || !has_members_on(directory_, record->node));
 }
 
-bool Places::can_go_on(const std::vector<StuckMeeting>& stuck) const {
+bool Places::awaits_exit_from(const Bitmap& nodes) const {
+  return any_process([&](ProcessId process) { return is_exit_awaited(process, nodes); });
+}
+
+bool Places::are_all_workers_blocked(const std::vector<StuckMeeting>& stuck) const {
+  std::set<ProcessId> blocked;
+  for (const StuckMeeting& meeting : stuck) {
+    const SetPointer set = directory_.view().find(meeting.set.name);
+    if (!set || set->id != meeting.set || set->members.vacancies() == 0) continue;
+    if (meeting.missing_count > set->members.vacancies()) continue;
+    set->members.tree().for_each_slot(
+        [&](uint32_t /*rank*/, Slot slot) { blocked.insert(owner(slot)); });
+  }
+  return !any_process([&](ProcessId one) { return is_working(one) && !blocked.contains(one); });
+}
+
+bool Places::can_go_on(const std::vector<StuckMeeting>& stuck, const Bitmap& nodes) const {
   bool is_blocked = false;
   for (const StuckMeeting& meeting : stuck) {
     const SetPointer set = directory_.view().find(meeting.set.name);
@@ -201,9 +216,10 @@ bool Places::can_go_on(const std::vector<StuckMeeting>& stuck) const {
     set->members.tree().for_each_slot(
         [&](uint32_t /*rank*/, Slot slot) { is_blocked = is_blocked || is_working(owner(slot)); });
   }
-  return !is_blocked && std::ranges::all_of(last_holders(), [this](ProcessId holder) {
+  return !is_blocked && std::ranges::all_of(last_holders(), [&](ProcessId holder) {
     const bool is_to_come = directory_.processes().is_unused(holder) && exit_of(holder) == nullptr;
-    return is_to_come || is_working(holder) || is_finished(holder);
+    return is_to_come || is_working(holder) || is_finished(holder) ||
+           is_exit_awaited(holder, nodes);
   });
 }
 

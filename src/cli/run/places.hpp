@@ -26,8 +26,11 @@ class Places {
   [[nodiscard]] bool has_workers() const;
   // A member has gone, and a supervisor on one of these nodes may yet tell how it exited.
   [[nodiscard]] bool awaits_exit_from(const Bitmap& nodes) const;
-  // Every rank is finished or at work, and no worker's meeting waits for a vacant one.
-  [[nodiscard]] bool can_go_on(const std::vector<StuckMeeting>& stuck) const;
+  // Each is at a meeting that lacks only vacant ranks.
+  [[nodiscard]] bool are_all_workers_blocked(const std::vector<StuckMeeting>& stuck) const;
+  // Every rank is finished or at work, or its exit is awaited from one of these nodes, and no
+  // worker's meeting waits for a vacant one.
+  [[nodiscard]] bool can_go_on(const std::vector<StuckMeeting>& stuck, const Bitmap& nodes) const;
 
  private:
   using Sets = std::map<std::string, SetPointer>;
@@ -51,6 +54,7 @@ class Places {
   [[nodiscard]] bool is_any_finished() const;
   [[nodiscard]] bool is_member(ProcessId process) const;
   [[nodiscard]] bool is_working(ProcessId process) const;
+  [[nodiscard]] bool is_exit_awaited(ProcessId process, const Bitmap& nodes) const;
   [[nodiscard]] bool any_process(const std::function<bool(ProcessId)>& test) const;
 
   Layout layout_;

@@ -7,6 +7,7 @@
 #include "cli/history/replay.hpp"
 #include "cli/observer.hpp"
 #include "cli/run/places.hpp"
+#include "directory/wholeness.hpp"
 
 namespace pset::cli {
 namespace {
@@ -54,12 +55,18 @@ ExitVerdict judge(Replay& replay, const admin::Status& status, const Layout& lay
   places.close(directory, exits, other_than_spares(directory, running));
   const Bitmap reporting =
       directory.job_status().awaited() & (replay.roster().voters() - status.late);
+  Bitmap writing;
+  reporting.for_each([&](NodeId node) {
+    if (may_hold_results(directory, node)) writing.set(node);
+  });
+  const bool awaits_exit = places.awaits_exit_from(reporting);
   verdict.status = places.status();
   // An end with 0 is provisional, and itself waits for those who write their results.
-  verdict.is_early =
-      verdict.status != 0 && (places.has_workers() || places.awaits_exit_from(reporting));
-  verdict.can_go_on = places.can_go_on(status.stuck);
+  verdict.is_early = verdict.status != 0 && (places.has_workers() || awaits_exit);
+  verdict.can_go_on = places.can_go_on(status.stuck, writing);
+  verdict.is_blocked = !awaits_exit && places.are_all_workers_blocked(status.stuck);
   verdict.has_exits = places.has_exits();
+  verdict.has_writers = places.awaits_exit_from(writing);
   verdict.epoch = directory.view().epoch();
   verdict.judge_again_at = start + kRestPerReplay * (current_time() - start);
   return verdict;

@@ -30,7 +30,9 @@ struct ExitVerdict {
   int status = 1;
   bool is_early = false;  // a member works, or an exit that may yet mend the status is to come
   bool can_go_on = false;
+  bool is_blocked = false;  // no exit is to come, and every worker waits for a vacant rank
   bool has_exits = false;
+  bool has_writers = false;        // a task goes on after its program has succeeded
   bool ends_in_node_loss = false;  // the last process to go went with its node
   std::optional<Epoch> epoch;
   Time judge_again_at;  // a long log takes long to read

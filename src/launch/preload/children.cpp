@@ -52,7 +52,7 @@ int with_this_library(const char* file, char* const* settings, Start start) {
   // To unset LD_PRELOAD alone is how a user does without us.
   const bool does_without = has_launcher && *others == '\0';
   const bool in_world = launcher().world_size != 0;
-  if (does_without && in_world && is_shell_or_script(file)) tell(Report::Kind::kDropsLibrary);
+  if (does_without && in_world && may_lead_to_mpi(file)) tell(Report::Kind::kDropsLibrary);
   if (kOurFile == nullptr || launcher().setting[0] == '\0' || does_without)
     return start(settings, false);
   if (has_launcher && std::strstr(others, kOurFile) != nullptr) return start(settings, in_world);

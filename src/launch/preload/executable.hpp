@@ -58,29 +58,41 @@ namespace pset::launch {
   return Linkage::kNone;
 }
 
-[[nodiscard]] inline Linkage mpi_in_file(const char* path) {
+template <typename Found>
+[[nodiscard]] Found examine_file(const char* path, Found (*examine)(std::string_view)) {
   const int file = ::open(path, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-  if (file < 0) return Linkage::kNone;
+  if (file < 0) return {};
   const auto size = static_cast<size_t>(::lseek(file, 0, SEEK_END));
   void* const bytes = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file, 0);
   ::close(file);
-  if (bytes == MAP_FAILED) return Linkage::kNone;
-  const Linkage found = mpi_in_image({static_cast<const char*>(bytes), size});
+  if (bytes == MAP_FAILED) return {};
+  const Found found = examine({static_cast<const char*>(bytes), size});
   ::munmap(bytes, size);
   return found;
 }
 
 // Of the file that execvp() would run.
-[[nodiscard]] inline Linkage mpi_in_command(const char* name) {
-  if (std::strchr(name, '/') != nullptr) return mpi_in_file(name);
+template <typename Found>
+[[nodiscard]] Found examine_command(const char* name, Found (*examine)(std::string_view)) {
+  if (std::strchr(name, '/') != nullptr) return examine_file(name, examine);
   std::array<char, PATH_MAX> path{};
   for (const char* folder = std::getenv("PATH"); folder != nullptr;) {
     const auto length = static_cast<int>(std::strcspn(folder, ":"));
     std::snprintf(path.data(), path.size(), "%.*s%s%s", length, folder, length ? "/" : "", name);
-    if (::access(path.data(), X_OK) == 0) return mpi_in_file(path.data());
+    if (::access(path.data(), X_OK) == 0) return examine_file(path.data(), examine);
     folder = folder[length] == ':' ? folder + length + 1 : nullptr;
   }
-  return Linkage::kNone;
+  return {};
+}
+
+static_assert(Linkage{} == Linkage::kNone);
+
+[[nodiscard]] inline Linkage mpi_in_file(const char* path) {
+  return examine_file(path, mpi_in_image);
+}
+
+[[nodiscard]] inline Linkage mpi_in_command(const char* name) {
+  return examine_command(name, mpi_in_image);
 }
 
 }  // namespace pset::launch

@@ -8,12 +8,14 @@
 #include <string_view>
 #include <utility>
 
+#include "executable.hpp"
 #include "launcher.hpp"
 
 namespace pset::mend {
 namespace {
 
 PSET_NEXT(write);
+PSET_NEXT(setenv);  // Bash has one of its own, which does not work before its main()
 
 bool is_wrapper = false;  // this process, and it is a shell
 pid_t failed_to_exec = 0;
@@ -24,33 +26,59 @@ bool is_shell(std::string_view name) {
   return std::ranges::count(kShells, name) > 0;
 }
 
-bool has_wrapper_for_parent() {
+bool has_shell_for_parent() {
   std::array<char, 32> link{};
   std::array<char, PATH_MAX> file{};
   std::snprintf(link.data(), link.size(), "/proc/%d/exe", ::getppid());
-  if (::readlink(link.data(), file.data(), file.size() - 1) < 0) return false;
-  const std::string_view name = ::basename(file.data());
-  return is_shell(name) || name == "timeout" || name == "time";
+  return ::readlink(link.data(), file.data(), file.size() - 1) > 0 &&
+         is_shell(::basename(file.data()));
 }
 
-// Programs probe for tools with `sh -c`, as system() does, and such a shell is no wrapper.
+// So it is for timeout, flock, strace and whatever else only passes a command on.
+bool is_word_of_parent(std::string_view command) {
+  std::array<char, 32> path{};
+  std::snprintf(path.data(), path.size(), "/proc/%d/cmdline", ::getppid());
+  FILE* const words = std::fopen(path.data(), "re");
+  if (words == nullptr) return false;
+  char* word = nullptr;
+  size_t room = 0;
+  bool found = false;
+  while (!found && ::getdelim(&word, &room, '\0', words) > 0) found = word == command;
+  std::free(word);
+  std::fclose(words);
+  return found;
+}
+
+// Programs probe for tools with `sh -c`, as system() does. Such a shell is no wrapper, and nor is
+// any below it. The mark names the rank, since a probe may start a job of its own.
 [[gnu::constructor]] void find_role(int count, char** words) {
-  is_wrapper = launcher().world_size != 0 && is_shell(program_invocation_short_name) &&
-               (count < 2 || words[1] != std::string_view("-c") || ::getpgrp() == ::getpid() ||
-                has_wrapper_for_parent());
+  constexpr const char* kProbeMark = "PSET_PROBE";
+  if (launcher().world_size == 0 || !is_shell(program_invocation_short_name)) return;
+  const char* const rank = launcher().setting.data();
+  const char* const mark = std::getenv(kProbeMark);
+  if (mark != nullptr && std::strcmp(mark, rank) == 0) return;
+  is_wrapper = count < 3 || words[1] != std::string_view("-c") || ::getpgrp() == ::getpid() ||
+               has_shell_for_parent() || is_word_of_parent(words[2]);
+  if (!is_wrapper) next_setenv()(kProbeMark, rank, 1);
+}
+
+bool is_or_may_start_mpi(std::string_view image) {
+  using std::string_view_literals::operator""sv;
+  constexpr std::array kStarters{"\0execv"sv, "\0execl"sv, "\0posix_spawn"sv, "\0system\0"sv,
+                                 "\0popen\0"sv};
+  const auto names = [&](std::string_view call) {
+    return ::memmem(image.data(), image.size(), call.data(), call.size()) != nullptr;
+  };
+  return !image.starts_with(ELFMAG) || launch::mpi_in_image(image) != launch::Linkage::kNone ||
+         std::ranges::any_of(kStarters, names);
 }
 
 bool never_ran(int status) { return status == 126 || status == 127; }
 
 }  // namespace
 
-bool is_shell_or_script(const char* file) {
-  std::array<char, 2> start{};
-  const int opened = ::open(file, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-  const bool is_script =
-      ::pread(opened, start.data(), start.size(), 0) > 0 && start == std::array{'#', '!'};
-  ::close(opened);
-  return is_script || is_shell(::basename(file));
+bool may_lead_to_mpi(const char* command) {
+  return launch::examine_command(command, is_or_may_start_mpi);
 }
 
 void note_failed_exec() {

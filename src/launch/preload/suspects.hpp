@@ -4,7 +4,9 @@
 namespace pset::mend {
 
 // All are safe after vfork.
-[[nodiscard]] bool is_shell_or_script(const char* file);
+
+// It has MPI, or can start another program.
+[[nodiscard]] bool may_lead_to_mpi(const char* command);
 void note_failed_exec();
 // `status` is this process's own, as exit() takes it.
 void tell_if_exec_failed(int status);

@@ -76,9 +76,12 @@ def test_a_kill_of_a_serial_step_after_the_model_is_a_crash(start, model):  # no
     ("no-such-model; echo done", 127), ("timeout 99 sh -c './model; echo done'", 127),
     (f"{{0}} {WHOLE}; ./model; echo done", 127), ("env -u LD_PRELOAD sh -c 'false; :'", 74),
     ("setsid sleep 30 >/dev/null 2>&1 &", 74), (f"./model; {{0}} {WHOLE}", 127),
-    ("dash -c 'no-such-model; echo done'", 127), ("(sleep 0.2; exec nice ./model) &", 127)],
+    ("dash -c 'no-such-model; echo done'", 127), ("(sleep 0.2; exec nice ./model) &", 127),
+    ("flock -s . sh -c './model; echo done'", 127), ("env -u LD_PRELOAD {0} exit=3; :", 74),
+    ("env -u LD_PRELOAD nice sh -c 'false; :'", 74), ("env -u LD_PRELOAD ldd --version", 74)],
     ids=["check", "trial", "not-on-path", "nested", "second-missing", "unseen", "detached",
-         "first-missing", "dash", "background"])
+         "first-missing", "dash", "background", "flock", "unseen-model", "unseen-starter",
+         "unseen-script-on-path"])
 @pytest.mark.parametrize("flags", [[], ["--trust-wrapper"]], ids=["default", "trusted"])
 def test_what_may_hide_a_failure_gives_0_only_if_the_wrapper_is_trusted(
         start, model, script, status, flags):  # noqa: F811
@@ -95,8 +98,16 @@ def test_a_model_that_detaches_and_starts_late_is_waited_for(start, model):  # n
 
 def test_a_program_without_mpi_may_probe_for_a_missing_tool(start):  # noqa: F811
     world = start(f"""exec {sys.executable} -c 'import os
-os.system("/no/such/tool"); os.system("no-such-tool | wc -l")'""")
+os.system("no-such-tool"); os.system("/no/such/tool"); os.system("no-such-tool | wc -l")'""")
     assert world.status() == 0
+
+
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+def test_a_programs_probe_may_be_a_script(start, tmp_path, shell):  # noqa: F811
+    (tmp_path / "probe").write_text("no-such-tool || echo none")
+    world = start(f"""exec {sys.executable} -c 'import subprocess
+subprocess.run(["{shell}", "-c", "{shell} {tmp_path}/probe"])'""")
+    assert world.status() == 0 and "none" in world.output.read_text()
 
 
 @pytest.mark.parametrize("last, status, says", [

@@ -162,9 +162,10 @@ def test_the_loss_of_a_finished_node_with_unwritten_output_is_no_success(make_cl
 
 
 def test_a_node_that_has_no_descriptors_to_start_ranks_leaves_the_job(start_world):
-    world = start_world("--nodes", 2, "--spare-nodes", 1, layout=TWO_RANKS)
+    world = start_world("--nodes", 2, "--spare-nodes", 2, layout=TWO_RANKS)
     world.ranks(size=2)
     launcher = world.launcher_pid(2)
+    world.cluster.json("drain", 3)  # so that node 2 is the first choice
 
     def warden():
         family = [launcher]
@@ -179,4 +180,7 @@ def test_a_node_that_has_no_descriptors_to_start_ranks_leaves_the_job(start_worl
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limit))
     os.kill(world.launcher_pid(1), signal.SIGKILL)
     eventually(lambda: "this node leaves the job" in world.errors.read_text() or world.run.poll())
-    assert world.run.poll() is None and "status 127" not in world.errors.read_text()
+    world.cluster.json("drain", "--undo", 3)
+    world.ranks(restarts=1, size=2)
+    world.finish()
+    assert "status 127" not in world.errors.read_text()
