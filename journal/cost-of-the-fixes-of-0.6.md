@@ -1,0 +1,17 @@
+# What the fixes of losses and wrong answers cost
+
+Release 0.5.0 and commit 8c3b777 took turns on one machine of 32 cores, three times each. The commands were
+`bench/run --systems pset --cases crash,node --rounds 6 --passes 1` and `tests/mpi/recovery-times --rounds 2`.
+Each run's median is in ms, and the worst sample of all is in brackets. Only the first row has more than two samples a run.
+
+| Case | 0.5.0 | 8c3b777 |
+| --- | --- | --- |
+| A crash, 2,500 nodes | 61, 66, 66 (100) | 66, 64, 65 (149) |
+| A lost node, 2,500 nodes | 656, 671, 650 (691) | 674, 679, 701 (717) |
+| The MPI library, a kill | 79, 58, 64 (81) | 84, 59, 57 (88) |
+| The MPI library, a silent node | 684, 621, 642 (723) | 953, 987, 1,040 (1,115) |
+| Restarting, a kill | 162, 166, 157 (170) | 167, 161, 163 (168) |
+| Restarting, a silent node | 1,053, 1,106, 1,165 (1,249) | 1,136, 1,243, 1,162 (1,254) |
+
+The one clear cost is the wait for the old lease in place. The other two losses of a node were slower by about 25 and 70 ms, which is untraced,
+and within what such few samples vary by. The fixes were not timed one by one, and neither were checkpoints in memory.
