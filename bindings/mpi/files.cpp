@@ -1,7 +1,10 @@
 #include "files.hpp"
 
+#include <strings.h>
+
 #include <cstdlib>
 #include <utility>
+#include <vector>
 
 #include "internals.hpp"
 
@@ -18,6 +21,9 @@ struct OpenFile {
   int mode;
   int permissions;
   MPI_Comm comm;
+  const char* name;
+  const char* full_name;
+  const char* representation;
 };
 
 namespace {
@@ -31,13 +37,17 @@ MPI_Count bytes_in(const MPI_Status& status) {
   return bytes;
 }
 
-bool is_whole(MPI_Count bytes, int count, MPI_Datatype type) {
+bool is_whole(MPI_Count bytes, const OpenFile& file, const void* buffer, int count,
+              MPI_Datatype type) {
   MPI_Count size = 0;
   if (count > 0) PMPI_Type_size_x(type, &size);
   if (bytes >= count * size) return true;
+  if (::strcasecmp(file.representation, "external32") != 0) return false;
+  // A long is shorter there, which Open MPI's MPI_Pack_external_size does not know.
+  std::vector<char> item(size);
   MPI_Aint converted = 0;
-  PMPI_Pack_external_size("external32", count, type, &converted);
-  return bytes == converted;
+  PMPI_Pack_external(file.representation, buffer, 1, type, item.data(), size, &converted);
+  return converted > 0 && bytes == count * converted;
 }
 
 // Runs just before the request counts as complete.
@@ -72,7 +82,8 @@ int mca_common_ompio_file_write(OpenFile* file, const void* buffer, int count, M
   MPI_Status unwanted{};
   if (status == MPI_STATUS_IGNORE) status = &unwanted;
   const int error = write(file, buffer, count, type, status);
-  return error != MPI_SUCCESS || is_whole(bytes_in(*status), count, type) ? error : MPI_ERR_IO;
+  if (error != MPI_SUCCESS) return error;
+  return is_whole(bytes_in(*status), *file, buffer, count, type) ? MPI_SUCCESS : MPI_ERR_IO;
 }
 
 // All blocking collective forms lead here.
@@ -133,7 +144,9 @@ int mca_common_ompio_file_close(OpenFile* file) {
     PMPI_Comm_free(&file->comm);
     file->comm = MPI_COMM_SELF;
   }
-  const int error = close(file);
+  int error = close(file);
+  // With MPI_MODE_DELETE_ON_CLOSE every rank deletes the file, and only the first finds it.
+  if (error == MPI_ERR_NO_SUCH_FILE) error = MPI_SUCCESS;
   return *outcome = fault == MPI_SUCCESS ? error : fault;
 }
 

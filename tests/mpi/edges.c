@@ -153,6 +153,33 @@ static void file_without_room(void) {
   expect(!MPI_File_close(&file), "a close failed");
 }
 
+/* A long has half its size in external32. The file has room for no more than that. */
+static void file_of_longs(void) {
+  signal(SIGXFSZ, SIG_IGN);
+  MPI_File file = MPI_FILE_NULL;
+  MPI_Status status;
+  const long written[2] = {rank, 7};
+  long read[2] = {0};
+  const MPI_Offset start = rank * (MPI_Offset)sizeof written / 2;
+  MPI_File_open(comms[0], "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  setrlimit(RLIMIT_FSIZE, &(struct rlimit){RANKS * sizeof written / 2, RLIM_INFINITY});
+  MPI_File_set_view(file, start, MPI_BYTE, MPI_BYTE, "native", MPI_INFO_NULL);
+  expect(MPI_File_write_all(file, written, 2, MPI_LONG, &status), "half a write succeeded");
+  MPI_File_set_view(file, start, MPI_BYTE, MPI_BYTE, "external32", MPI_INFO_NULL);
+  expect(MPI_File_write_at_all(file, 1, written, 2, MPI_LONG, &status), "a short write succeeded");
+  expect(!MPI_File_write_all(file, written, 2, MPI_LONG, &status), "a whole write failed");
+  MPI_File_read_at(file, 0, read, 2, MPI_LONG, &status);
+  expect(read[0] == rank && read[1] == 7, "other data were read");
+}
+
+static void scratch_file(void) {
+  MPI_File file = MPI_FILE_NULL;
+  MPI_File_open(comms[0], "data", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE,
+                MPI_INFO_NULL, &file);
+  expect(!MPI_File_close(&file), "a close failed");
+  expect(access("data", F_OK), "the file is still there");
+}
+
 static int is_draft_open(void) {
   for (int descriptor = 0; descriptor < 1024; ++descriptor) {
     char link[32];
@@ -227,6 +254,8 @@ int main(int argc, char** argv) {
   if (strcmp(play, "inter_idups") == 0) polls_beside_idups(comms[1], rank < 4 ? 2 : 4);
   if (strcmp(play, "file_with_hole") == 0) file_with_hole();
   if (strcmp(play, "file_without_room") == 0) file_without_room();
+  if (strcmp(play, "file_of_longs") == 0) file_of_longs();
+  if (strcmp(play, "scratch_file") == 0) scratch_file();
   if (strcmp(play, "close") == 0) close_without_a_rank();
   if (strcmp(play, "short_sends") == 0) short_sends_after_the_revocation();
   if (strcmp(play, "window") == 0) windows_amid_versions();

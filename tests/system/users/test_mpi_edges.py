@@ -47,6 +47,14 @@ def test_a_collective_write_fails_for_all_if_one_rank_has_no_room():
     play("file_without_room")
 
 
+def test_a_write_is_judged_by_its_size_in_the_files_representation():
+    play("file_of_longs")
+
+
+def test_a_close_that_deletes_a_shared_file_succeeds_for_all():
+    play("scratch_file")
+
+
 def test_a_close_that_a_rank_misses_fails_and_closes_the_file():
     play("close")
 
