@@ -25,7 +25,8 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
     drop(sender);
   } else if (report.kind == kExits && lives) {
     drop_helpers_of(sender);
-    watches_[sender].foretold = {exit, sent};
+    std::optional<Death>& foretold = watches_[sender].foretold;
+    foretold = {exit, foretold ? foretold->time : sent};
   } else if (report.kind == kReaped) {
     if (exit.killed) history_.fatal.insert(exit.status);
     // A program's own workers and tools are its business, even if it never calls MPI_Init.
@@ -146,7 +147,11 @@ void RankProgram::drop(pid_t pid) {
 void RankProgram::cut_short(bool lives) {
   if (lives && !history_.first_end) history_.is_cut_short = true;
   for (ProcessRecord& process : history_.processes) {
-    if (!process.end && !state_of(process.pid).dying) process.is_cut_short = true;
+    if (process.end || state_of(process.pid).dying) continue;
+    process.is_cut_short = true;
+    // It had failed before our kill, and was only running its exit handlers.
+    const std::optional<Death>& foretold = watches_[process.pid].foretold;
+    if (foretold && foretold->has_failed()) process.end = foretold;
   }
 }
 

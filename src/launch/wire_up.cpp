@@ -187,7 +187,9 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
             const Time time = std::min(called, now);
             if (speaker == Speaker::kPmi && !aborted.disconnected) {
               release_aborts_for(aborted.rank);  // a broken connection, which explains it
-              return report(Kind::kAborted, aborted.rank, aborted.status, now - time);
+              // One that the program has not called is the library's.
+              return report(Kind::kAborted, aborted.rank, aborted.status,
+                            now - time - (called == kNever ? kAbortLag : Duration()));
             }
             const Kind kind = aborted.disconnected ? Kind::kDisconnected : Kind::kAborted;
             aborts_.push_back({kind, aborted.rank, aborted.status, time,

@@ -160,6 +160,12 @@ int abort_world(const void* caller, const char* name, uintptr_t group, int code)
 
 void greet() {
   if (std::exchange(has_greeted, true)) return;
+  // The handler in begin() runs after libraries' destructors, of which peers can abort.
+  ::on_exit(
+      [](int status, void* /*argument*/) {
+        if ((status & 0xff) != 0) note_exit(status);
+      },
+      nullptr);
   known_as = ::getpid();
   tell(Report::Kind::kCallsInit);
 }

@@ -219,3 +219,24 @@ def test_a_flag_sends_warnings_to_the_wrapper_instead(start, model, flags):
                       while ! wait; do :; done""", *flags)
     warn_and_go_on(world)
     assert world.output.read_text().count("wrapper") == 2 * len(flags)
+
+
+def test_a_slow_exit_comes_before_an_abort_during_its_destructors(start, compile_mpi):
+    program = compile_mpi("mpich", """
+        #include <fcntl.h>
+        #include <mpi.h>
+        #include <unistd.h>
+        int rank;
+        __attribute__((destructor)) void tear_down() {
+          if (rank == 1 && creat("exiting", 0600) >= 0) sleep(600);
+        }
+        int main() {
+          MPI_Init(0, 0);
+          MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+          MPI_Barrier(MPI_COMM_WORLD);
+          if (rank == 1) return 151;
+          while (access("exiting", F_OK) != 0) usleep(1000);
+          usleep(200000);
+          return MPI_Abort(MPI_COMM_WORLD, 15);
+        }""")
+    assert start(f"{program}; echo done").status() == 151
