@@ -67,3 +67,8 @@ def test_replies_that_are_lost_after_a_flap_evict_nobody():
 @pytest.mark.parametrize("seed", ["42035480", "42045024", "44046457"])
 def test_overlapping_hiccups_evict_nobody(seed):
     subprocess.run([BIN / "pset-sim", "--seed", seed], check=True)
+
+
+@pytest.mark.parametrize("seed", ["61006671", "61049070"])
+def test_an_unsent_commit_can_be_repeated_after_a_rejoin(seed):
+    subprocess.run([BIN / "pset-sim", "--seed", seed], check=True)
