@@ -1,0 +1,163 @@
+// When a rank has ended, and when nothing that the ranks have left is waited for any more.
+#include <algorithm>
+#include <span>
+
+#include "launch/ranks.hpp"
+
+namespace pset::launch {
+namespace {
+
+// For `setsid ./model &` to come as far as the program's first instruction.
+constexpr Duration kTimeToLoad = std::chrono::seconds(1);
+
+constexpr std::string_view kMayBeTolerated =
+    "a command behind a wrapper was missing, or failed before MPI_Init, and counts as its rank's "
+    "program; if the wrapper is to judge that, give --trust-wrapper";
+constexpr std::string_view kUnseenCommand =
+    "no rank called MPI_Init, and nothing shows what ran without LD_PRELOAD; if the wrapper passes "
+    "on its status, give --trust-wrapper";
+constexpr std::string_view kDetached =
+    "no rank has called MPI_Init, so what has detached may be the program; to leave it alone, give "
+    "--trust-wrapper";
+
+}  // namespace
+
+std::vector<Ranks::Ended> Ranks::collect(Time now) {
+  // Time in which we or the ranks did not run counts against nobody.
+  turn_ = std::min(now - std::exchange(collected_, now), stopped_ ? Duration() : 2 * kTickInterval);
+  tend_warden(now);
+  std::vector<Ended> ended;
+  std::vector<Ended> failures;
+  std::optional<Duration> time_to_show;
+  const bool is_patient = !killing_ && !asked_;
+  for (size_t position = 0; position < started_; ++position) {
+    Rank& rank = ranks_[position];
+    if (rank.is_over) continue;
+    if (killing_) rank.program.look(now, [this] { hear_reports(); });
+    const std::optional<Verdict> verdict = verdict_on(position);
+    if (!verdict) continue;
+    const bool finished = verdict->kind == Ending::Kind::kFinished;
+    const bool called = rank.program.has_called_init();
+    rank.is_over = verdict->kind == Ending::Kind::kSuperseded || (finished && killing_ && !called);
+    if (rank.is_over) continue;
+    if (finished && is_patient && !(called && plan_.in_place)) {
+      if (!time_to_show) time_to_show = time_for_a_program_to_show();
+      if (now - verdict->time < *time_to_show && *time_to_show != Duration()) continue;
+      hear_warden();  // of orphans that have gone meanwhile
+      if (verdict_on(position) != verdict) continue;
+    }
+    const bool may_speak = Ending{verdict->kind}.is_failure() && is_patient && !rank.program.runs();
+    (may_speak ? failures : ended).push_back({position, *verdict});
+  }
+  if (!awaits_last_words(failures)) ended.insert(ended.end(), failures.begin(), failures.end());
+  for (const Ended& one : ended) {
+    ranks_[one.position].is_over = true;
+    if (!asked_) explain(one.verdict);
+  }
+  return ended;
+}
+
+// A rank speaks to its MPI's server and to us on different sockets, which we read at different
+// times. So a verdict holds only if it outlasts another look at both.
+std::optional<Verdict> Ranks::verdict_on(size_t position) {
+  RankProgram& program = ranks_[position].program;
+  program.note_progress(stages_(position, false));
+  std::optional<Verdict> verdict = judge(program.history(), rules_);
+  for (std::optional<Verdict> last; verdict && verdict != last;) {
+    program.note_progress(stages_(position, true));
+    hear_reports();
+    last = std::exchange(verdict, judge(program.history(), rules_));
+  }
+  return verdict;
+}
+
+void Ranks::explain(const Verdict& verdict) {
+  if (verdict.may_be_tolerated && !std::exchange(has_advised_, true)) output_.say(kMayBeTolerated);
+  if (verdict.kind != Ending::Kind::kFinished || killing_ || !output_.loss().empty()) return;
+  if (verdict.is_blind) {
+    output_.note_loss(kUnseenExit);
+  } else if (lacks_library_ && is_without_mpi() && !plan_.trust_wrapper) {
+    output_.note_loss(kUnseenCommand);
+  }
+}
+
+// A rank that has exited may have left a program in the background.
+Duration Ranks::time_for_a_program_to_show() const {
+  const std::optional<pid_t> warden = warden_pid();
+  Processes orphans = warden ? children_of(*warden) : Processes{.is_whole = false};
+  for (const Rank& rank : ranks_) std::erase(orphans.seen, rank.group);
+  // The warden is about to tell how that one has ended.
+  if (std::ranges::any_of(orphans, [](pid_t pid) { return state_of(pid).dead; }))
+    return Duration::max();
+  if (orphans.is_none()) return {};
+  return awaited(orphans).is_none() ? kTimeToLoad : plan_.linger;
+}
+
+// A failure has the world killed, and its message may still be on its way through a `tee`.
+bool Ranks::awaits_last_words(const std::vector<Ended>& failures) {
+  if (failures.empty()) return false;
+  std::set<pid_t> groups;
+  for (const Ended& failure : failures) groups.insert(ranks_[failure.position].group);
+  Processes left = attached(all_below());
+  std::erase_if(left.seen, [&](pid_t pid) { return !groups.contains(getpgid(pid)); });
+  linger(left.seen, false);  // the world may yet be restarted, and then nothing is lost
+  return !left.is_none() && !leftovers_.has_killed();
+}
+
+void Ranks::linger(const std::vector<pid_t>& left, bool is_clean_end) {
+  // Like a rank, a leftover may wait for whoever reads our output for as long as that takes.
+  const Leftovers::Step step =
+      leftovers_.wait_for(left, output_.is_busy() ? Duration() : std::exchange(turn_, {}));
+  if (!step.notice.empty()) output_.say(step.notice);
+  if (!step.notice.empty() && attached({left}).seen.size() < left.size()) output_.say(kDetached);
+  if (!step.loss.empty()) is_clean_end ? output_.note_loss(step.loss) : output_.say(step.loss);
+}
+
+bool Ranks::is_without_mpi() const {
+  return std::ranges::all_of(ranks_, [](const Rank& rank) {
+    return rank.program.history().mpi.stage == Stage::kUnknown && !rank.program.has_called_init();
+  });
+}
+
+// Until an MPI program has shown itself, whatever has detached may be about to start it.
+Processes Ranks::awaited(Processes processes) const {
+  if (plan_.trust_wrapper || asked_ || !is_without_mpi()) return attached(std::move(processes));
+  std::erase_if(processes.seen, [](pid_t pid) { return state_of(pid).dead; });
+  return processes;
+}
+
+bool Ranks::clear() {
+  const std::span started(ranks_.data(), started_);
+  const auto runs = [&](const Rank& rank) {
+    return !rank.is_spared && (rank.pid != 0 || (rank.program.runs() && !killing_));
+  };
+  if (answered_ < started_ || std::ranges::any_of(started, runs)) return false;
+  if (!killing_) {
+    Processes left = awaited(all_below());
+    // The last one may have forked and exited between the walk and the look at it.
+    if (left.is_none()) left = awaited(all_below());
+    if (!asked_) linger(left.seen, true);
+    if (!left.is_none()) return false;
+    hear_reports();  // the last of them may have been a program
+  }
+  const auto is_awaited = [](const Rank& rank) { return !rank.is_over && !rank.is_spared; };
+  if (std::ranges::any_of(started, is_awaited)) return false;
+  if (std::ranges::any_of(started, &Rank::is_spared)) {
+    if (all_below().is_none()) return true;
+    signal(SIGKILL);
+    return false;
+  }
+  if (!warden_->connection().is_open()) {
+    if (strays_.empty()) return true;
+    const Processes left = living_in(all_processes(), strays_);
+    for (const pid_t pid : left) kill(pid, SIGKILL);
+    return left.is_none();
+  }
+  reports_ = {};  // or what has detached would wait for us to read its reports
+  // Without a warden the leftovers have not finished, but been killed.
+  if (!killing_) return warden_pid().value_or(0) != 0;
+  dismiss_warden();
+  return false;
+}
+
+}  // namespace pset::launch
