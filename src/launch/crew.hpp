@@ -41,6 +41,8 @@ class Crew {
   void note_latest_world(uint64_t latest);
   // No world will follow, so what has detached from the last one's ranks may outlive us.
   void spare_detached();
+  // As Ranks::doubt(), of the last world unless that has been replaced.
+  [[nodiscard]] std::string_view doubt() const { return last_ranks_ ? last_ranks_->doubt() : ""; }
   // Null without --keep.
   [[nodiscard]] Keeper* keeper() { return keep_.get(); }
 

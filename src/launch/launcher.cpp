@@ -55,7 +55,7 @@ class Launcher {
     if (const Result<> opened = membership_->open(); !opened) return tl::unexpected(opened.error());
     while (true) {
       // Our arrival stands if this node is lost, and the job must then not wait for its report.
-      if (has_finished_ && output_.is_drained()) {
+      if (has_finished_ && output_.is_drained() && crew_.doubt().empty()) {
         has_finished_ = false;
         supervision_.set_stake(Stake::kNone);
       }
@@ -79,6 +79,7 @@ class Launcher {
       if (std::exchange(suspending_, false)) suspend();
       if (!acted) wait();
     }
+    if (!crew_.doubt().empty()) supervision_.note_loss({kResultsLost, std::string(crew_.doubt())});
     leave(*quit_);
     await_leavers();
     return *quit_;

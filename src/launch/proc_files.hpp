@@ -14,14 +14,16 @@ namespace pset::launch {
 
 // Each flag is true only if it is known to be.
 struct ProcessState {
-  bool unknown = false;  // it has not been reaped, and only its session can be told
-  bool stopped = false;  // by a signal, and not by a debugger
-  bool dying = false;    // or dead
-  bool dead = false;     // reaped or not
-  bool forked = false;   // it has run no program of its own yet
+  bool unknown = false;     // it has not been reaped, and only its session can be told
+  bool stopped = false;     // by a signal, and not by a debugger
+  bool dying = false;       // or dead
+  bool dead = false;        // reaped or not
+  bool forked = false;      // it has run no program of its own yet
+  bool has_reaped = false;  // a child
   pid_t parent = 0;
   pid_t session = 0;
   uint32_t caught = 0;   // of signals 1 to 31; the lowest bit is 1's
+  uint32_t ignored = 0;  // likewise
   uint32_t blocked = 0;  // likewise, by its first thread
   int wait_status = 0;   // of one that is dying; 0 if that is hidden or not yet settled
 };
@@ -52,5 +54,7 @@ bool signal_descendants(pid_t pid, int signal);
 [[nodiscard]] Processes all_processes();
 // Statically, so that a preloaded library does not see its MPI_Init.
 [[nodiscard]] bool has_mpi_linked_in(pid_t pid);
+// That MPI names a variable that leads to the launcher, and the process has been given it.
+[[nodiscard]] bool can_call_launcher(pid_t pid);
 
 }  // namespace pset::launch

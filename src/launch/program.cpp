@@ -11,11 +11,15 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
   const Exit exit = Exit::from_wait(subject, report.value);
   ProcessRecord* const known = find(subject);
   const bool lives = known != nullptr && !known->end;
+  if ((report.kind == kReaped || report.kind == kReapedUnnamed) &&
+      (sender == history_.first || history_.first == 0))
+    history_.first_tells = true;
   if (report.kind == kLoadsMpi) {
-    if (introduce(subject, Role::kLoading) && is_static(static_cast<Linkage>(report.value)))
-      note_static_mpi();
+    const ProcessRecord* record = introduce(subject, Role::kLoading, is_wrappers(sender, report));
+    if (record && record->role != Role::kCaller && is_static(static_cast<Linkage>(report.value)))
+      history_.has_static_mpi = true;
   } else if (report.kind == kLinkedToMpi) {
-    introduce(sender, Role::kLinked);
+    introduce(sender, Role::kLinked, is_wrappers(sender, report));
   } else if (report.kind == kCallsInit) {
     note_caller(sender);
   } else if (report.kind == kWrongSize && lives) {
@@ -27,6 +31,10 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
     drop_helpers_of(sender);
     std::optional<Death>& foretold = watches_[sender].foretold;
     foretold = {exit, foretold ? foretold->time : sent};
+  } else if (report.kind == kExits) {
+    last_failure_ = {sender, sent};
+  } else if (report.kind == kFinalized && lives) {
+    known->has_finalized = true;
   } else if (report.kind == kReaped) {
     if (exit.killed) history_.fatal.insert(exit.status);
     // A program's own workers and tools are its business, even if it never calls MPI_Init.
@@ -36,8 +44,8 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
     note_reaped(exit, sent);
   } else if (report.kind == kReapedUnnamed) {
     note_unnamed(sender, report.value, sent);
-  } else if (report.kind == kSuspectEnded) {
-    note_suspect({exit, sent});
+  } else if (report.kind == kSuspectEnded || report.kind == kFileIsMissing) {
+    note_suspect({exit, sent}, report.kind == kFileIsMissing ? Role::kMissing : Role::kSuspect);
   }
 }
 
@@ -48,10 +56,24 @@ ProcessRecord* RankProgram::find(pid_t pid) {
   return &*std::ranges::find(all.rbegin(), all.rend(), pid, &ProcessRecord::pid);
 }
 
-ProcessRecord* RankProgram::introduce(pid_t pid, Role role) {
+// An orphan's ancestors show nothing.
+bool RankProgram::is_wrappers(pid_t sender, const Report& report) {
+  std::vector<pid_t> line(report.ancestors.begin(), report.ancestors.end());
+  if (report.child != 0) line.insert(line.begin(), sender);
+  for (const pid_t ancestor : line) {
+    if (ancestor == 0 || find(ancestor) != nullptr) return false;
+    if (ancestor == history_.first) return true;
+  }
+  return false;
+}
+
+ProcessRecord* RankProgram::introduce(pid_t pid, Role role, bool is_wrappers) {
   ProcessRecord* record = find(pid);
   const bool is_new = record == nullptr || record->end;
-  if ((is_new || record->role < role) && role != Role::kCaller && has_running_caller()) {
+  const bool is_beside =
+      (is_new || record->role < role) && role != Role::kCaller && has_running_caller();
+  is_wrappers = is_wrappers || (!is_new && record->is_wrappers);
+  if (is_beside && !is_wrappers) {
     if (!is_new) drop(pid);
     return nullptr;
   }
@@ -60,6 +82,8 @@ ProcessRecord* RankProgram::introduce(pid_t pid, Role role) {
     watches_[pid] = {open_pidfd(pid)};
   }
   record->role = std::max(record->role, role);
+  record->is_wrappers = is_wrappers;
+  record->stands_aside = record->stands_aside || is_beside;
   return record;
 }
 
@@ -68,6 +92,7 @@ void RankProgram::note_caller(pid_t pid) {
   if (known != nullptr && known->role == Role::kCaller && !known->end) return;
   const bool overlaps = has_running_caller();
   introduce(pid, Role::kCaller)->overlaps = overlaps;
+  history_.has_static_mpi = false;
   drop_helpers_of(pid);
   for (ProcessRecord& process : history_.processes) {
     // One that has said that it exits may have failed.
@@ -77,15 +102,32 @@ void RankProgram::note_caller(pid_t pid) {
   }
 }
 
-void RankProgram::note_suspect(const Death& death) {
+void RankProgram::note_progress(MpiProgress mpi) {
+  history_.mpi = mpi;
+  if (history_.has_unknown_caller || mpi.finalizations != callers()) return;
+  for (ProcessRecord& process : history_.processes)
+    process.has_finalized = process.role == Role::kCaller;
+}
+
+void RankProgram::note_static_mpi() {
+  if (!has_called_init() && !history_.has_unknown_caller) history_.has_static_mpi = true;
+}
+
+void RankProgram::note_unknown_caller() {
+  history_.has_unknown_caller = true;
+  history_.has_static_mpi = false;
+}
+
+void RankProgram::note_suspect(const Death& death, Role role) {
   auto& all = history_.processes;
   const pid_t sender = death.exit.value_or(Exit()).pid;
   if (has_running_caller()) {
     if (sender != history_.first) monitor_ = sender;
     return;
   }
-  if (sender == monitor_ || (!all.empty() && all.back().role == Role::kSuspect)) return;
-  all.push_back({0, Role::kSuspect, death});
+  if (sender == monitor_ || (!all.empty() && all.back().pid == 0 && all.back().role >= role))
+    return;
+  all.push_back({0, role, death});
 }
 
 // It can be a program only if that has gone without a word. One that has the preloaded library
@@ -122,7 +164,8 @@ void RankProgram::note_end(pid_t pid, const std::optional<Exit>& exit, Time now)
 
 void RankProgram::note_first_end(const Exit& exit, Time now) {
   if (history_.is_cut_short || history_.first_end.value_or(Death()).has_failed()) return;
-  history_.first_end = {exit, now};
+  history_.first_end = {
+      exit, last_failure_.first == exit.pid && exit.pid != 0 ? last_failure_.second : now};
 }
 
 // Each of them began before the caller's end, however late we have heard of either.
@@ -131,6 +174,10 @@ void RankProgram::drop_helpers_of(pid_t caller) {
   if (record->role != Role::kCaller) return;
   auto& all = history_.processes;
   for (auto later = all.end() - 1; &*later != record; --later) {
+    if (later->is_wrappers && later->role != Role::kCaller) {
+      later->stands_aside = true;
+      continue;
+    }
     later->overlaps = true;
     if (later->role == Role::kCaller && !later->has_wrong_size) continue;
     watches_.erase(later->pid);

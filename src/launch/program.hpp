@@ -1,7 +1,7 @@
 // Gathers a rank's history, from its processes' reports, its warden, pidfds and /proc.
 //
-// What starts while a caller of MPI_Init runs is that one's helper, and has no place in it
-// unless it makes that call too.
+// What starts while a caller of MPI_Init runs is that one's helper, and has no place in it,
+// unless it makes that call too or its ancestors show that the wrapper has started it.
 #pragma once
 
 #include <functional>
@@ -27,9 +27,10 @@ class RankProgram {
   void note_reaped(const Exit& exit, Time now);
   void note_first(pid_t pid) { history_.first = pid; }
   void note_first_end(const Exit& exit, Time now);
-  void note_static_mpi() { history_.has_static_mpi = true; }
-  void note_unknown_caller() { history_.has_unknown_caller = true; }
-  void note_progress(MpiProgress mpi) { history_.mpi = mpi; }
+  // Of one that was seen before any call of MPI_Init. The word may come after its own call.
+  void note_static_mpi();
+  void note_unknown_caller();
+  void note_progress(MpiProgress mpi);
   // All that is not dying already is about to be killed, and so is the first process if it `lives`.
   void cut_short(bool lives);
   // Finds the deaths that nobody reports. `catch_up` takes in all reports.
@@ -54,10 +55,12 @@ class RankProgram {
 
   [[nodiscard]] ProcessRecord* find(pid_t pid);
   [[nodiscard]] bool has_running_caller() const;
+  [[nodiscard]] bool is_wrappers(pid_t sender, const Report& report);
   // Null for a helper.
-  ProcessRecord* introduce(pid_t pid, Role role);
+  ProcessRecord* introduce(pid_t pid, Role role, bool is_wrappers = false);
   void note_caller(pid_t pid);
-  void note_suspect(const Death& death);
+  // The id in `death` is that of the shell, or of the failed script.
+  void note_suspect(const Death& death, Role role);
   void note_unnamed(pid_t parent, int wait_status, Time now);
   void note_end(pid_t pid, const std::optional<Exit>& exit, Time now);
   void drop_helpers_of(pid_t caller);
@@ -65,6 +68,7 @@ class RankProgram {
 
   RankHistory history_;
   std::map<pid_t, Watch> watches_;
+  std::pair<pid_t, Time> last_failure_;  // of a process that has no record
   pid_t monitor_ = 0;  // a shell that has missed a command beside a running caller
 };
 

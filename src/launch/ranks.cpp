@@ -119,6 +119,8 @@ void Ranks::hear_warden() {
       return;
     }
     first->pid = 0;
+    // A static wrapper, or one in Go, runs commands that we never hear of.
+    if (ended.has_reaped && !first->program.history().first_tells) lacks_library_ = true;
     first->program.note_first_end(exit, now);
     first->program.note_reaped(exit, now);
     first->program.look(now, [this] { hear_reports(); });
@@ -144,8 +146,9 @@ void Ranks::hear_reports() {
 
 void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent) {
   const bool introduces = report.kind <= Report::Kind::kCallsInit;
-  const bool adds =
-      report.kind == Report::Kind::kLoadsMpi || report.kind == Report::Kind::kSuspectEnded;
+  const bool adds = report.kind == Report::Kind::kLoadsMpi ||
+                    report.kind == Report::Kind::kSuspectEnded ||
+                    report.kind == Report::Kind::kFileIsMissing;
   if ((introduces || adds) && killing_ && !rank.is_spared) return;
   if (introduces && !plan_.warn_wrapper && !rank.program.runs() &&
       !rank.program.has_called_init()) {

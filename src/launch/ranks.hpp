@@ -24,7 +24,7 @@ class Ranks {
   };
   struct Look {
     Duration stopped_for{};  // without a break
-    Duration silent_for{};   // with a static MPI that has not called the launcher, without a break
+    Duration silent_for{};   // with a static MPI that can't call the launcher, without a break
   };
   // If `afresh`, it first takes in all that the rank has said.
   using Stages = std::function<MpiProgress(size_t position, bool afresh)>;
@@ -74,6 +74,8 @@ class Ranks {
   [[nodiscard]] std::vector<Ended> collect(Time now);
   // True once nothing is left but what has detached. That is killed with this object, or spared.
   [[nodiscard]] bool clear();
+  // Why the ranks may have failed unseen; empty if they can't have. Only a restart undoes that.
+  [[nodiscard]] std::string_view doubt() const { return dismissed_ ? "" : doubt_; }
   void spare_detached();
   // It kills all that is left, and exits.
   void dismiss_warden();
@@ -136,7 +138,8 @@ class Ranks {
   bool dismissed_ = false;
   bool has_advised_ = false;    // to give --trust-wrapper
   bool lacks_library_ = false;  // some script has run without the preloaded one
-  std::string last_error_;      // with which a rank could not start
+  std::string_view doubt_;
+  std::string last_error_;  // with which a rank could not start
   std::optional<std::string> trouble_;
   std::set<pid_t> strays_;  // the sessions in which a lost warden may have left something
   Time collected_;

@@ -11,11 +11,11 @@ namespace {
 constexpr Duration kTimeToLoad = std::chrono::seconds(1);
 
 constexpr std::string_view kMayBeTolerated =
-    "a command behind a wrapper was missing, or failed before MPI_Init, and counts as its rank's "
+    "a command behind a wrapper was missing, or ended before MPI_Init, and counts as its rank's "
     "program; if the wrapper is to judge that, give --trust-wrapper";
 constexpr std::string_view kUnseenCommand =
-    "no rank called MPI_Init, and nothing shows what ran without LD_PRELOAD; if the wrapper passes "
-    "on its status, give --trust-wrapper";
+    "no rank called MPI_Init, and nothing shows what ran without LD_PRELOAD or behind a static "
+    "wrapper; if the wrapper passes on its status, give --trust-wrapper";
 constexpr std::string_view kDetached =
     "no rank has called MPI_Init, so what has detached may be the program; to leave it alone, give "
     "--trust-wrapper";
@@ -73,12 +73,14 @@ std::optional<Verdict> Ranks::verdict_on(size_t position) {
 
 void Ranks::explain(const Verdict& verdict) {
   if (verdict.may_be_tolerated && !std::exchange(has_advised_, true)) output_.say(kMayBeTolerated);
-  if (verdict.kind != Ending::Kind::kFinished || killing_ || !output_.loss().empty()) return;
+  if (verdict.kind != Ending::Kind::kFinished || killing_ || !doubt_.empty()) return;
   if (verdict.is_blind) {
-    output_.note_loss(kUnseenExit);
+    doubt_ = kUnseenExit;
   } else if (lacks_library_ && is_without_mpi() && !plan_.trust_wrapper) {
-    output_.note_loss(kUnseenCommand);
+    doubt_ = kUnseenCommand;
   }
+  // In place, a rank that has finished does not run again.
+  if (!doubt_.empty()) plan_.in_place ? output_.note_loss(doubt_) : output_.say(doubt_);
 }
 
 // A rank that has exited may have left a program in the background.

@@ -35,18 +35,20 @@ Ranks::Look Ranks::look_at(Rank& rank, bool is_silent, Time now, Duration elapse
   }
   bool stopped = false;
   bool dying = false;
-  bool is_static = false;
+  bool is_deaf = false;
   rank.sessions.clear();
   for (const auto& [pid, state] : states) {
     stopped = stopped || state.stopped;
     dying = dying || state.dying;
-    is_static = is_static || (is_silent && has_mpi_linked_in(pid));
+    if (is_silent && has_mpi_linked_in(pid)) {
+      rank.program.note_static_mpi();
+      is_deaf = is_deaf || !can_call_launcher(pid);
+    }
     if (state.session > 0) rank.sessions.insert(state.session);
   }
-  if (is_static) rank.program.note_static_mpi();
   if (!is_silent && !stopped && !dying) rank.look_at = now + kRestBetweenLooks;
   return {time_while(stopped, rank.stopped_for, elapsed),
-          time_while(is_static, rank.silent_for, elapsed)};
+          time_while(is_deaf, rank.silent_for, elapsed)};
 }
 
 }  // namespace pset::launch

@@ -1,5 +1,6 @@
 #include "launch/verdict.hpp"
 
+#include <csignal>
 #include <span>
 
 namespace pset::launch {
@@ -32,13 +33,20 @@ std::span<const ProcessRecord> last_turn(const RankHistory& rank) {
   return std::span(rank.processes).subspan(start);
 }
 
+// A wrapper may start a monitor beside the program, and end it with `kill`.
+bool is_second_program(const ProcessRecord& process) {
+  return process.is_wrappers && process.end &&
+         process.end->exit.value_or(Exit()).status != status_for(SIGTERM);
+}
+
 std::optional<Verdict> first_failure(const RankHistory& rank, const VerdictRules& rules) {
   bool may_be_helper = false;  // of an older process, which may yet call MPI_Init
   for (const ProcessRecord& process : rank.processes) {
     const bool is_caller = process.role == Role::kCaller;
-    const bool counts = is_caller ? !(process.has_wrong_size && may_be_helper)
-                                  : process.role != Role::kSuspect && !process.stands_aside &&
-                                        !may_be_helper && !rules.trusts_wrapper;
+    const bool is_program = !(process.stands_aside || may_be_helper) || is_second_program(process);
+    const bool counts = is_caller
+                            ? is_program || !process.has_wrong_size
+                            : is_program && process.role >= Role::kLoading && !rules.trusts_wrapper;
     if (counts && process.end && process.has_wrong_size)
       return Verdict{Kind::kSingleton, 1, process.end->time};
     if (counts && process.end && process.end->has_failed()) {
@@ -53,9 +61,16 @@ std::optional<Verdict> first_failure(const RankHistory& rank, const VerdictRules
 
 // Other ranks wait for such a program, so its wrapper is not waited for.
 std::optional<Verdict> end_inside_mpi(const RankHistory& rank, const VerdictRules& rules) {
-  uint32_t callers = 0;
+  const auto is_in_doubt = [](const ProcessRecord& process) {
+    return is_of_the_world(process) && process.end && !process.has_finalized;
+  };
+  // The servers only count finalizations. Those that nobody has claimed clear all or none.
+  if (std::ranges::count_if(rank.processes, is_in_doubt) +
+          std::ranges::count_if(rank.processes, &ProcessRecord::has_finalized) <=
+      rank.mpi.finalizations)
+    return std::nullopt;
   for (const ProcessRecord& process : rank.processes) {
-    if (!is_of_the_world(process) || ++callers <= rank.mpi.finalizations || !process.end) continue;
+    if (!is_in_doubt(process)) continue;
     if (!process.end->exit) return verdict_for(*process.end);
     if (lacks_finalize(rank, rules)) return Verdict{Kind::kUnfinalized, 1, process.end->time};
   }
@@ -78,15 +93,15 @@ Verdict weigh_evidence(const RankHistory& rank, const VerdictRules& rules, const
   // Scripts try tools that are missing, so a later MPI_Init clears a suspect.
   for (const ProcessRecord& process : last_turn(rank)) {
     if (rules.trusts_wrapper || !process.end || process.stands_aside) continue;
-    if ((process.role == Role::kLinked && !process.end->exit) ||
+    if ((process.role == Role::kLinked && !process.end->exit) || process.role == Role::kMissing ||
         (process.role == Role::kSuspect && !first.has_failed()))
       return verdict_for(*process.end, true);
   }
   if (first.has_failed()) return wrappers_failure(rank, first);
-  const bool has_mpi = std::ranges::any_of(rank.processes, is_of_the_world) ||
-                       (rank.has_static_mpi && !rules.trusts_wrapper);
-  if (has_mpi && rank.mpi.stage == Stage::kUnknown && !rules.is_alone)
-    return {Kind::kSingleton, 1, first.time};
+  const bool is_unheard = rank.mpi.stage == Stage::kUnknown;
+  if (!rules.is_alone && ((is_unheard && std::ranges::any_of(rank.processes, is_of_the_world)) ||
+                          (rank.has_static_mpi && !rules.trusts_wrapper)))
+    return {Kind::kSingleton, 1, first.time, !is_unheard};
   if (lacks_finalize(rank, rules)) return {Kind::kUnfinalized, 1, first.time};
   const auto is_unseen = [](const ProcessRecord& process) {
     return process.end && !process.end->exit && !process.stands_aside;

@@ -25,6 +25,7 @@ struct ProcessRecord {
   // It only rises.
   enum class Role : uint8_t {
     kSuspect,  // a missing command, or a failed script that had loaded MPI
+    kMissing,  // a file that a wrapper has named by its path, and could not run
     kLoading,  // its file has MPI, and it has said nothing itself
     kLinked,   // its own code has MPI calls
     kCaller    // of MPI_Init
@@ -34,7 +35,9 @@ struct ProcessRecord {
   Role role = Role::kLoading;
   std::optional<Death> end;
   bool has_wrong_size = false;  // of its world
-  bool stands_aside = false;    // another called MPI_Init while it ran
+  bool is_wrappers = false;     // it is known that no program has started it
+  bool has_finalized = false;   // as it has said, or since all callers had
+  bool stands_aside = false;    // it ran beside a caller of MPI_Init, and is none
   bool overlaps = false;        // it called that while another caller ran
   bool is_cut_short = false;    // by the launcher, so its end tells nothing
 
@@ -58,10 +61,11 @@ struct RankHistory {
   std::vector<ProcessRecord> processes;  // in the order of their starts
   pid_t first = 0;                       // its first process
   std::optional<Death> first_end;
-  bool is_cut_short = false;  // the launcher has killed that one
-  bool has_static_mpi = false;
+  bool is_cut_short = false;    // the launcher has killed that one
+  bool has_static_mpi = false;  // that has started since the last call of MPI_Init
   bool has_unknown_caller = false;
-  std::set<int> fatal;  // the statuses of all its processes that signals have killed
+  bool first_tells = false;  // of the children that it reaps
+  std::set<int> fatal;       // the statuses of all its processes that signals have killed
   MpiProgress mpi;
 };
 

@@ -105,7 +105,8 @@ class Warden {
 
   void run() {
     const auto note = [](const Exit& exit) {
-      tell(ProcessEnded{exit.pid, exit.status, exit.killed});
+      tell(ProcessEnded{exit.pid, exit.status, exit.killed,
+                        exit.status == 0 && state_of(exit.pid).has_reaped});
     };
     while (!dismissed_ && getppid() == backstop_) {
       Poller poller;

@@ -33,7 +33,8 @@ struct ProcessEnded {
   int32_t pid = 0;
   int32_t status = 0;  // as in Exit
   bool killed = false;
-  PSET_FIELDS(pid, status, killed)
+  bool has_reaped = false;  // a child; only of one that has exited with 0
+  PSET_FIELDS(pid, status, killed, has_reaped)
 };
 
 using FromWarden = std::variant<RankStarted, ProcessEnded>;

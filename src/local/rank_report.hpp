@@ -1,5 +1,5 @@
 // What a rank's processes tell their launcher or their task's supervisor, one datagram each. All
-// but kCallsExit and kMayAttach come from the preloaded library.
+// but kCallsExit, kMayAttach and kAttached come from the preloaded library.
 #pragma once
 
 #include <sys/socket.h>
@@ -44,9 +44,13 @@ struct Report {
     kStarted,         // only to a task's supervisor; `value` is the sender's parent
     kCallsExit,       // as kExits, but from libpset, and before other exit handlers have run
     kSuspectEnded,    // as kExits, of something that may have been the program
+    kFileIsMissing,   // as kExits; it could not run the file that its shell, `child`, had named
     kDropsLibrary,    // it starts a command without the preloaded library
     kMayAttach,       // only to a task's supervisor: it has libpset; `value` 0 takes that back
-    kAborts           // the sender is entering MPI_Abort
+    kAborts,          // the sender is entering MPI_Abort
+    kFinalized,       // it has left its PMIx server
+    kAttached,   // only to a task's supervisor: as process `value` of the job `child` stands for
+    kToldToStop  // likewise only to that: the sender has taken the signal `value`
   };
 
   Kind kind = Kind::kLinkedToMpi;
@@ -54,6 +58,8 @@ struct Report {
   int32_t child = 0;
   uint32_t position = 0;  // of the sender's rank, among the node's
   std::chrono::steady_clock::time_point sent;
+  // The sender's nearest, in kLinkedToMpi and kLoadsMpi. They may be gone when the report is read.
+  std::array<int32_t, 8> ancestors{};
 };
 
 // It is abstract, so nobody's cleaning of a folder removes it. A colon ends the name.

@@ -1,5 +1,6 @@
 #include "launcher.hpp"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -27,6 +28,27 @@ Launcher find_launcher() {
 [[maybe_unused]] const Launcher& found_at_start = launcher();
 pid_t teller = 0;  // a child after fork has told nothing yet
 
+// 0 if that is hidden. It allocates nothing.
+pid_t parent_of(pid_t pid) {
+  std::array<char, 128> text{};
+  std::snprintf(text.data(), text.size(), "/proc/%d/stat", pid);
+  const int file = ::open(text.data(), O_RDONLY | O_CLOEXEC);
+  const bool is_read = ::read(file, text.data(), text.size() - 1) > 0;
+  ::close(file);
+  const char* const after_name = is_read ? std::strrchr(text.data(), ')') : nullptr;
+  return after_name ? static_cast<pid_t>(std::strtol(after_name + sizeof ") S", nullptr, 10)) : 0;
+}
+
+void add_ancestors(Report& report) {
+  const int error = errno;
+  pid_t last = 0;
+  for (int32_t& ancestor : report.ancestors) {
+    last = ancestor = last == 0 ? ::getppid() : parent_of(last);
+    if (last <= 1) break;
+  }
+  errno = error;
+}
+
 }  // namespace
 
 const Launcher& launcher() {
@@ -41,7 +63,9 @@ bool tell(Report::Kind kind, int value, int child) {
   const sockaddr_un address = for_warden ? launcher().warden : launcher().address;
   if (kind != Report::Kind::kReaped && kind != Report::Kind::kLoadsMpi && !for_warden)
     teller = ::getpid();
-  return launch::send_report(address, {kind, value, child, launcher().position});
+  Report report{kind, value, child, launcher().position};
+  if (kind == Report::Kind::kLinkedToMpi || kind == Report::Kind::kLoadsMpi) add_ancestors(report);
+  return launch::send_report(address, report);
 }
 
 void refuse_wrong_world(int size) {

@@ -79,7 +79,9 @@ bool has_started_mpi_unseen() {
 }
 
 void note_exit(int status) {
-  if (known_as == ::getpid()) tell(Report::Kind::kExits, W_EXITCODE(status & 0xff, 0));
+  // A rank's first process leads a group. It dates its failure, which a launcher may hear of late.
+  if (known_as == ::getpid() || ((status & 0xff) != 0 && ::getpgrp() == ::getpid()))
+    tell(Report::Kind::kExits, W_EXITCODE(status & 0xff, 0));
   tell_if_exec_failed(status);
 }
 
@@ -120,18 +122,6 @@ int world_size() {
   return size;
 }
 
-template <typename... Arguments>
-int init(const char* name, Arguments... arguments) {
-  auto* const real = from_mpi<int(Arguments...)>(name);
-  // A serial stand-in for MPI has no profiling interface.
-  if (from_mpi<void>("PMPI_Comm_size") == nullptr) return real ? real(arguments...) : 1;
-  greet();
-  const int error = real(arguments...);
-  if (const int size = error == 0 && launcher().world_size != 0 ? world_size() : 0)
-    refuse_wrong_world(size);
-  return error;
-}
-
 // The function that `caller` would have had without us. It may be a serial stand-in's.
 template <typename Function>
 Function* meant_by(const void* caller, const char* name) {
@@ -147,6 +137,23 @@ Function* meant_by(const void* caller, const char* name) {
     last = {caller, name, found != nullptr && !is_ours ? found : from_mpi<Function>(name)};
   }
   return last.found;
+}
+
+// A serial stand-in for MPI has no profiling interface.
+bool is_of_real_mpi(const void* function) {
+  return next_for<void>(function, "PMPI_Comm_size") != nullptr;
+}
+
+template <typename... Arguments>
+int init(const void* caller, const char* name, Arguments... arguments) {
+  auto* const real = meant_by<int(Arguments...)>(caller, name);
+  if (real == nullptr) return 1;
+  if (!is_of_real_mpi(reinterpret_cast<void*>(real))) return real(arguments...);
+  greet();
+  const int error = real(arguments...);
+  if (const int size = error == 0 && launcher().world_size != 0 ? world_size() : 0)
+    refuse_wrong_world(size);
+  return error;
 }
 
 // The launcher may hear of the abort itself only after a failure that it has caused.
@@ -171,15 +178,19 @@ void greet() {
 }
 
 // Fortran's bindings and profilers call the names that begin with P.
-PSET_EXPORTED int MPI_Init(int* count, char*** words) { return init(__func__, count, words); }
-PSET_EXPORTED int PMPI_Init(int* count, char*** words) { return init(__func__, count, words); }
+PSET_EXPORTED int MPI_Init(int* count, char*** words) {
+  return init(__builtin_return_address(0), __func__, count, words);
+}
+PSET_EXPORTED int PMPI_Init(int* count, char*** words) {
+  return init(__builtin_return_address(0), __func__, count, words);
+}
 
 PSET_EXPORTED int MPI_Init_thread(int* count, char*** words, int wanted, int* given) {
-  return init(__func__, count, words, wanted, given);
+  return init(__builtin_return_address(0), __func__, count, words, wanted, given);
 }
 
 PSET_EXPORTED int PMPI_Init_thread(int* count, char*** words, int wanted, int* given) {
-  return init(__func__, count, words, wanted, given);
+  return init(__builtin_return_address(0), __func__, count, words, wanted, given);
 }
 
 PSET_EXPORTED int MPI_Abort(uintptr_t group, int code) {
@@ -205,6 +216,13 @@ PSET_EXPORTED int MPI_Initialized(int* started) {
 PSET_EXPORTED int PMIx_Init(void* process, void* options, size_t count) {
   greet();
   return from_mpi<decltype(PMIx_Init)>(__func__)(process, options, count);
+}
+
+// Nor is it told which process has finalized.
+PSET_EXPORTED int PMIx_Finalize(const void* options, size_t count) {
+  const int error = from_mpi<decltype(PMIx_Finalize)>(__func__)(options, count);
+  if (from_mpi<int()>("PMIx_Initialized")() == 0) tell(Report::Kind::kFinalized);
+  return error;
 }
 
 PSET_EXPORTED void _exit(int status) {  // NOLINT(bugprone-reserved-identifier)

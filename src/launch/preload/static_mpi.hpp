@@ -11,9 +11,14 @@ enum class Linkage : uint8_t { kNone, kDynamic, kStaticMpich, kStaticOpenMpi };
 
 [[nodiscard]] constexpr bool is_static(Linkage linkage) { return linkage > Linkage::kDynamic; }
 
+// How the setting begins by which a static MPI finds its manager.
+[[nodiscard]] constexpr std::string_view manager_setting(Linkage linkage) {
+  return linkage == Linkage::kStaticMpich ? "PMI_FD=" : "PMIX_RANK=";
+}
+
 // We never see a static MPI's MPI_Init, but without its manager's variable it can only run alone.
 [[nodiscard]] inline bool lacks_manager(Linkage linkage, char* const* settings) {
-  const std::string_view needed = linkage == Linkage::kStaticMpich ? "PMI_FD=" : "PMIX_RANK=";
+  const std::string_view needed = manager_setting(linkage);
   for (; settings != nullptr && *settings != nullptr; ++settings) {
     if (std::strncmp(*settings, needed.data(), needed.size()) == 0) return false;
   }

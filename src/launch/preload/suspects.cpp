@@ -53,7 +53,7 @@ bool is_word_of_parent(std::string_view command) {
 // any below it. The mark names the rank, since a probe may start a job of its own.
 [[gnu::constructor]] void find_role(int count, char** words) {
   constexpr const char* kProbeMark = "PSET_PROBE";
-  if (launcher().world_size == 0 || !is_shell(program_invocation_short_name)) return;
+  if (launcher().setting[0] == '\0' || !is_shell(program_invocation_short_name)) return;
   const char* const rank = launcher().setting.data();
   const char* const mark = std::getenv(kProbeMark);
   if (mark != nullptr && std::strcmp(mark, rank) == 0) return;
@@ -85,11 +85,9 @@ void note_failed_exec() {
   if (is_wrapper) failed_to_exec = ::getpid();
 }
 
-// A file that a wrapper names by its path counts as a program, since nothing shows that it is none.
 void tell_if_exec_failed(int status) {
-  if (failed_to_exec != ::getpid() || !never_ran(status)) return;
-  tell(Report::Kind::kLinkedToMpi);
-  tell(Report::Kind::kExits, W_EXITCODE(status, 0));
+  if (failed_to_exec == ::getpid() && never_ran(status))
+    tell(Report::Kind::kFileIsMissing, W_EXITCODE(status, 0), ::getppid());
 }
 
 void tell_if_missing(int wait_status) {

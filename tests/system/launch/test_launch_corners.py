@@ -74,6 +74,10 @@ def test_a_missing_model_fails_the_job_whatever_its_wrapper_returns(start):  # n
     assert start("./model; echo done").status() == 127
 
 
+def test_a_missing_model_explains_its_wrappers_failure(start):  # noqa: F811
+    assert start("./model || exit 5").status() == 127
+
+
 def test_a_trusted_script_without_mpi_may_try_a_tool_that_is_missing(start):  # noqa: F811
     assert start("no-such-tool; ./nor-this; echo done", "--trust-wrapper").status() == 0
 
@@ -114,14 +118,14 @@ def test_a_wholly_static_mpi_with_an_emptied_environment_never_runs(start, tmp_p
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="sound jobs try tools in that way")
 @only("mpich")
 @pytest.mark.parametrize("script", [
-    f"no-such-model; {{}} {WHOLE}", f"{sys.executable} -c 'import no_such_module'; echo done",
+    f"no-such-model; {{}} {WHOLE}", f"./model; {{}} {WHOLE}",
+    f"{sys.executable} -c 'import no_such_module'; echo done",
     f"""{sys.executable} -c 'import os; os.system("no-such-model")'"""],
-    ids=["before-mpi", "script", "python"])
+    ids=["before-mpi", "file-before-mpi", "script", "python"])
 def test_a_model_that_leaves_no_trace_fails_the_job(start, model, script):  # noqa: F811
     assert start(script.format(model)).status() != 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing outside sees its MPI_Init")
 def test_a_static_program_may_take_long_to_reach_mpi_init(start, static_model):  # noqa: F811
     assert start(f"{static_model} sleep=30 {WHOLE}", "--init-limit=1s").status() == 0
 

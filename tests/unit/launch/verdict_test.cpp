@@ -33,6 +33,7 @@ struct Script {
   bool reports = true;     // the wrapper has the preloaded library
   bool passes_on = false;  // as under `set -e`
   VerdictRules rules;
+  bool speaks_pmix = true;
 };
 
 Script draw(std::mt19937& random) {
@@ -47,9 +48,8 @@ Script draw(std::mt19937& random) {
     if (one_in(4)) step.wait_status = one_in(2) ? SIGKILL : W_EXITCODE(1 + random() % 100, 0);
     if (step.ends == Moment::kLoading && (!script.reports || step.wait_status == 0))
       step.ends = Moment::kBeforeInit;
-    // The MPI library never finalizes.
-    if (script.rules.in_place) step.ends = std::min(step.ends, Moment::kInMpi);
   }
+  script.speaks_pmix = script.rules.in_place || one_in(2);  // only Open MPI runs in place
   return script;
 }
 
@@ -99,7 +99,10 @@ class Player {
       mpi_.stage = Stage::kInitialized;
       if (step.has_failing_helper && (script_.reports || WIFEXITED(step.wait_status))) run_helper();
     }
-    if (step.ends == Moment::kAfterFinalize) mpi_ = {Stage::kFinalized, mpi_.finalizations + 1};
+    if (step.ends == Moment::kAfterFinalize) {
+      mpi_ = {Stage::kFinalized, mpi_.finalizations + 1};
+      if (script_.speaks_pmix) say(pid_, {kFinalized});
+    }
     if (WIFEXITED(step.wait_status)) say(pid_, {kExits, step.wait_status});
   }
 

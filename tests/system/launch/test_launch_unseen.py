@@ -1,13 +1,14 @@
-"""Launched jobs that still get a wrong status."""
+"""Programs that run beside another, or where the preloaded library does not see them."""
 
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 from harness import eventually, is_running, stat_fields
 from task_job import without_pidfds
-from test_launch_program import WHOLE, only, start  # noqa: F401
+from test_launch_program import WHOLE, await_both, only, start  # noqa: F401
 
 ONE_NODE = '[[set]]\nname = "all"\nranks = "0-1"\n'
 # The launcher knows a static MPICH by these words. This one never calls its launcher.
@@ -32,12 +33,13 @@ def build_static(program, source):
     return program
 
 
-@pytest.mark.xfail(reason="it passes for the first program's helper", match="assert 0 == 3")
 @only("mpich")
-def test_a_second_programs_early_failure_counts_while_the_first_runs(start, model):  # noqa: F811
+@pytest.mark.parametrize("starter", ["", "timeout 99"], ids=["shell", "nested"])
+def test_a_second_programs_early_failure_counts_while_the_first_runs(
+        start, model, starter):  # noqa: F811
     world = start(f"""{model} {WHOLE} touch=first$PSET_WORLD_RANK await=second$PSET_WORLD_RANK &
         until [ -e first$PSET_WORLD_RANK ]; do sleep 0.05; done
-        {model} exit=3; touch second$PSET_WORLD_RANK; wait""")
+        {starter} {model} exit=3; touch second$PSET_WORLD_RANK; wait""")
     assert world.status() == 3
 
 
@@ -57,7 +59,6 @@ def test_a_job_has_not_succeeded_before_its_detached_model_starts(start, model):
         eventually(lambda: not any(map(is_running, pids)))
 
 
-@pytest.mark.xfail(reason="no restart clears a launcher's loss", match="assert 74 == 0")
 @only("mpich")
 def test_a_restart_undoes_an_unseen_exit(start, model, compile_mpi):  # noqa: F811
     unseen = compile_mpi("mpich", """#include <mpi.h>
@@ -75,14 +76,12 @@ def test_a_restart_undoes_an_unseen_exit(start, model, compile_mpi):  # noqa: F8
     assert status == 0
 
 
-@pytest.mark.xfail(reason="the other program's MPI_Init passes for its", match="assert 0 != 0")
 @only("mpich")
 def test_a_static_mpi_that_ignores_its_variables_fails_after_a_sound_program(
         start, model, tmp_path):  # noqa: F811
     assert start(f"{model} {WHOLE} && {build_static(tmp_path / 'deaf', DEAF_MPI)}").status() != 0
 
 
-@pytest.mark.xfail(reason="nothing reports it, and no look sees it", match="assert 0 != 0")
 def test_a_brief_static_mpi_that_never_calls_fails_behind_a_static_wrapper(start_world, tmp_path):
     world = start_world("--nodes", 1, "--node-timeout=60s", "--process-timeout=120s",
                         layout=ONE_NODE,
@@ -97,3 +96,57 @@ def test_a_brief_static_mpi_that_never_calls_fails_behind_a_static_wrapper(start
     eventually(lambda: ran.exists() and ran.read_text() == "..")
     os.kill(launcher, signal.SIGCONT)
     assert world.status() != 0
+
+
+@only("mpich")
+def test_a_first_programs_early_failure_counts_while_the_second_runs(start, model):  # noqa: F811
+    world = start(f"""({model} touch=up$$ await=second$$ exit=3; touch first$$) &
+        until [ -e up$$ ]; do sleep 0.05; done
+        {model} {WHOLE} touch=second$$ await=first$$""")
+    assert world.status() == 3
+
+
+def test_a_static_mpi_that_cannot_call_the_launcher_has_the_init_limit(
+        start, tmp_path):  # noqa: F811
+    deaf = build_static(tmp_path / "deaf", DEAF_MPI.replace("{}", "{ int pause(); pause(); }"))
+    assert start(f"{deaf}; echo done", "--init-limit=1s").status() == 1
+
+
+def test_a_static_program_that_starts_nothing_needs_no_trust(start, tmp_path):  # noqa: F811
+    assert start(f"exec {build_static(tmp_path / 'tool', 'int main() {}')}").status() == 0
+
+
+def test_a_scripts_failure_comes_first_though_its_launcher_hears_of_it_last(start):  # noqa: F811
+    world = start("""echo $$ >pid$PSET_WORLD_RANK; echo ready
+                     until [ -e go$PSET_WORLD_RANK ]; do sleep 0.01; done
+                     exit $((PSET_WORLD_RANK ? 42 : 7))""",
+                  "--node-timeout=30s", "--process-timeout=60s")
+    await_both(world, "ready")
+    folder, launcher = world.cluster.folder, world.launcher_pid(1)
+    os.kill(launcher, signal.SIGSTOP)
+    eventually(lambda: stat_fields(launcher)[0] == "T")
+    for rank in 1, 0:
+        (folder / f"go{rank}").touch()
+        pid = int((folder / f"pid{rank}").read_text())
+        eventually(lambda pid=pid: not stat_fields(pid))
+    os.kill(launcher, signal.SIGCONT)
+    assert world.status() == 42, world.errors.read_text()
+
+
+@pytest.mark.parametrize("plugins", [["solver", "model"], ["model", "solver"]], ids="-".join)
+def test_a_plugin_with_serial_stubs_and_one_with_mpi_each_start_their_own(
+        start, tmp_path, plugins):  # noqa: F811
+    def build(compiler, name, source):
+        subprocess.run([compiler, "-shared", "-fPIC", "-xc", "-", "-xnone", "-o", tmp_path / name],
+                       input=source, text=True, check=True)
+    build("cc", "solver", """int MPI_Init(void* count, void* words) { return 0; }
+                             void begin() { MPI_Init(0, 0); } void finish() {}""")
+    build("mpicc.mpich", "model", """#include <mpi.h>
+                             void begin() { MPI_Init(0, 0); } void finish() { MPI_Finalize(); }""")
+    world = start(f"""exec {sys.executable} -c 'import ctypes, sys
+loaded = []
+for name in sys.argv[1:]:
+    loaded.append(ctypes.CDLL("{tmp_path}/" + name))
+    loaded[-1].begin()
+for plugin in loaded: plugin.finish()' {" ".join(plugins)}""")
+    assert world.status() == 0, world.errors.read_text()
