@@ -22,5 +22,4 @@ A look that fails decides nothing. `docs/disk-format.md` has the cases.
   the bytes stay in `.damaged.N`. A fix needs holes in the log, as the archive has: `agreement/log.cpp` knows only a sound beginning.
   It was not tried.
 - A log that is left on a dead disk can't be marked. The daemon says so.
-- A copy that stalls for two looks passes for an old log.
 - A disk that is mounted late, empty, and then unmounted looks the same as a mount that passes. The daemon goes back to where it started, and marks the log on that disk.

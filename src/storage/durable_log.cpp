@@ -38,12 +38,17 @@ Opened create(const DurableLog::Options& options) {
   return install(options.dir, log_format::make_file_header({options.owner, options.salt}), nullptr);
 }
 
+// With no record before it, the log is not readable, which says more.
+bool is_torn(const StoredLog& log) { return log.drops_bytes() && log.has_records(); }
+
 // Replaces the log by a copy of its intact part. Older records are valid as they are, and the new
-// header keeps older releases from misreading new ones.
+// header keeps older releases from misreading new ones. A torn write goes in the same step that
+// records it, so no crash can come between the two.
 Opened renew(const DurableLog::Options& options, const StoredLog& old) {
   const log_format::FileHeader& header = old.header().value();
   const Recovered& state = old.state();
-  const bool restates = !old.damage().empty() || (options.job && !old.job() && old.has_records());
+  const bool restates =
+      !old.damage().empty() || is_torn(old) || (options.job && !old.job() && old.has_records());
   const Write restated{state.term, state.readable, state.commit, state.last.next(), {}, {},
                        {},         state.torn};
   const std::string tail =
@@ -106,7 +111,7 @@ Opened recover(const DurableLog::Options& options, const StoredLog* known, std::
     return known != nullptr ? recover(options, nullptr, note) : repair(options, log, note);
   }
   if (header && header->owner == options.owner && header->version == log_format::kVersion &&
-      !header->mended) {
+      !header->mended && !is_torn(log)) {
     return (known != nullptr ? Result<>() : write_tail_again(options.dir, log)).map([&] {
       return *std::move(found);
     });
@@ -290,6 +295,8 @@ Result<std::unique_ptr<DurableLog>> DurableLog::rebase(Write write) const {
   bytes += log_format::make_base_record({header.salt, bytes.size()}, write.term, base,
                                         *write.snapshot, options_.job);
   bytes += log_format::make_record({header.salt, bytes.size()}, write).bytes;
+  if (options_.makes_room.value_or(true))
+    bytes.append(log_format::kRecordHeaderBytes, log_format::kRoomByte);
   Opened installed = install(options_.dir, bytes, &archive_->file().descriptor());
   if (installed) return hold(options_, *std::move(installed));
   discard_draft(log_path(options_.dir));

@@ -278,7 +278,7 @@ Result<std::unique_ptr<StoredLog>> LogKeeper::look() {
   });
 }
 
-// Half a copy looks like an old log, so two looks must agree.
+// Half a copy looks like an old log. So it must end in room, and two looks must agree.
 Result<> LogKeeper::yield_to(const StoredLog* found, const Recovered& held) {
   if (found != nullptr && succession_.awaits_archive_of(*found)) {
     return fail(PSET_SYSTEM_ERROR,
@@ -286,6 +286,12 @@ Result<> LogKeeper::yield_to(const StoredLog* found, const Recovered& held) {
                 options_.dir.string());
   }
   if (found == nullptr || !succession_.prefers(*found, held)) return {};
+  if (options_.makes_room.value_or(true) && !found->ends_in_room()) {
+    return fail(PSET_SYSTEM_ERROR,
+                "{} now holds what may be part of a log, and the daemon waits for the rest; if it "
+                "is whole, start the daemon again",
+                options_.dir.string());
+  }
   const bool is_still = std::exchange(better_end_, found->end().offset) == found->end().offset;
   return fail(is_still ? kBetterLog : PSET_SYSTEM_ERROR,
               "{} now holds a log of this job with {} entries, so the daemon starts again on that",

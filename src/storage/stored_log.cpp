@@ -96,9 +96,9 @@ Result<> StoredLog::replay() {
   const Result<uint64_t> written = file_.size_without_trailing(log_format::kRoomByte);
   if (!written) return tl::unexpected(written.error());
   return replay_records(*written).map([&] {
-    const bool drops_bytes = *written > end_.offset;
-    intact_size_ = drops_bytes ? end_.offset : file_.size();
-    state_.torn = state_.torn || drops_bytes;
+    drops_bytes_ = *written > end_.offset;
+    intact_size_ = drops_bytes_ ? end_.offset : file_.size();
+    state_.torn = state_.torn || drops_bytes_;
   });
 }
 

@@ -117,9 +117,8 @@ std::optional<Error> JobLog::take_longest_log(const fs::path& dir) {
   for (const fs::path& candidate : likeliest_logs(dir)) {
     auto log = StoredLog::open_read_only(candidate);
     if (!log && !first_error) first_error = log.error();
-    // A cut passes for a torn write. Only room at its tail shows that a copy has every record, and
-    // any of a cluster's logs may have been the longest.
-    if (log && (*log)->intact_size() < (*log)->end().offset + log_format::kRecordHeaderBytes)
+    // Any of a cluster's logs may have been the longest.
+    if (log && !(*log)->ends_in_room())
       has_roomless_copy_ = has_roomless_copy_ || is_a_copy(candidate);
     if (!log || ((log_ || !told_.empty()) && (*log)->state().commit <= last_)) continue;
     told_.clear();

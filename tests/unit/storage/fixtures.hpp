@@ -59,6 +59,19 @@ class Log : public testing::Test {
     EXPECT_LE(log->stored().state().commit, log->stored().state().last);
   }
 
+  // The file has those bytes up to `end`, and after them only room and the record of the cut.
+  void expect_cut_at(const std::string& bytes, size_t end) {
+    const auto log = must(StoredLog::open_read_only(dir_.path()));
+    const Recovered& state = log->state();
+    const Write mark{state.term, true, state.commit, state.last.next(), {}, {}, {}, true};
+    const std::string expected =
+        bytes.substr(0, end) +
+        (state.torn ? log_format::make_record({log->end().salt, end}, mark).bytes : "");
+    const std::string found = dir_.read("log");
+    EXPECT_EQ(found.substr(0, expected.size()), expected);
+    EXPECT_EQ(found.find_first_not_of(log_format::kRoomByte, expected.size()), std::string::npos);
+  }
+
   // The verdict must outlast a second restart, and the damaged bytes must be kept.
   void expect_damage(const std::string& bytes, const Batches& intact) {
     dir_.write("log", bytes);

@@ -137,6 +137,28 @@ TEST_P(KeptLog, ABlankLogDisplacesNoSoundOne) {
   }
 }
 
+class RoomyLog : public KeptLog {};
+INSTANTIATE_TEST_SUITE_P(Room, RoomyLog, testing::Values(true));
+
+TEST_P(RoomyLog, ABlankDaemonWaitsForTheRestOfACopy) {
+  start();
+  write(1, {"a"});
+  const size_t first_end = must(StoredLog::open_read_only(dir_))->end().offset;
+  write(2, {"b"});
+  const std::string whole = scratch_.read("node/log");
+  for (const size_t copied : {first_end, first_end + 20}) {
+    fs::remove(dir_ / "log");
+    start();
+    scratch_.write("node/log", whole.substr(0, copied));
+    for (int look = 0; look < 30; ++look)
+      ASSERT_EQ(inspect().failure.value_or(Error{PSET_OK}).status, PSET_SYSTEM_ERROR);
+    EXPECT_EQ(scratch_.read("node/log"), whole.substr(0, copied));
+    scratch_.write("node/log", whole);
+    inspect();
+    EXPECT_EQ(inspect().failure.value_or(Error()).status, kBetterLog);
+  }
+}
+
 TEST_P(KeptLog, ALostLogGivesWayOnlyToACopyWithAllThatWasConfirmed) {
   start();
   write(1, {"a"});

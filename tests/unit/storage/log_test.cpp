@@ -135,9 +135,15 @@ TEST_F(Log, ATailTornAtAnyByteIsCut) {
     for (const size_t zeros : {size_t{0}, bounds[2] - size}) {
       dir_.write("log", whole.substr(0, size) + std::string(zeros, '\0'));
       expect_log({"a"}, true);
-      EXPECT_EQ(dir_.read("log"), whole.substr(0, bounds[1]));
+      expect_cut_at(whole, bounds[1]);
     }
   }
+}
+
+TEST_F(Log, ACutOfATornWriteIsKnownAfterASecondCrash) {
+  const auto bounds = fill({"a", "b"});
+  dir_.write("log", dir_.read("log").substr(0, bounds[2] - 1));
+  for (int start = 0; start < 3; ++start) EXPECT_TRUE(must(open())->stored().state().torn);
 }
 
 TEST_F(Log, GarbageOrACopiedRecordAfterTheEndIsCut) {

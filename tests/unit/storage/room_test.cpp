@@ -19,7 +19,7 @@ class Room : public Log {
   void expect_torn(const std::string& bytes, const Batches& intact, size_t end) {
     dir_.write("log", bytes);
     expect_log(intact, true);
-    EXPECT_EQ(dir_.read("log").find_first_not_of(kRoomByte, end), std::string::npos);
+    expect_cut_at(bytes, end);
   }
 };
 
