@@ -4,6 +4,8 @@
 
 #include "base/hash.hpp"
 
+#include "base/host_name.hpp"
+
 namespace pset {
 namespace {
 
@@ -85,10 +87,10 @@ std::optional<NodeId> Roster::seat_at(Address address) const {
   return std::prev(after)->second;
 }
 
-std::optional<NodeId> Roster::seat_named(std::string_view name) const {
+std::optional<NodeId> Roster::seat_named(const std::string& name) const {
   for (NodeId seat(seats()); seat != NodeId();) {
     seat = seat.previous();
-    if (host(seat).name == name) return seat;
+    if (is_same_host(host(seat).name, name)) return seat;
   }
   return std::nullopt;
 }

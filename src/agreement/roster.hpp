@@ -56,7 +56,7 @@ class Roster {
   // The newest seat at this address, whether it votes or not.
   [[nodiscard]] std::optional<NodeId> seat_at(Address address) const;
   // The same by its host's name. It reads every seat.
-  [[nodiscard]] std::optional<NodeId> seat_named(std::string_view name) const;
+  [[nodiscard]] std::optional<NodeId> seat_named(const std::string& name) const;
 
   [[nodiscard]] Encoded encoded() const;
   [[nodiscard]] static Roster decoded(Encoded encoded);

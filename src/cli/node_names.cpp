@@ -5,22 +5,14 @@
 #include <regex>
 
 #include "base/address.hpp"
+#include "base/host_name.hpp"
 #include "cli/words.hpp"
 #include "wire/hosts.hpp"
-#include "wire/resolver.hpp"
 
 namespace pset::cli {
 namespace {
 
 using Seats = std::vector<NodeId>;
-
-std::string without_port(const std::string& name) { return name.substr(0, name.find(':')); }
-
-// A port stays.
-std::string without_domain(const std::string& name) {
-  const std::string machine = without_port(name);
-  return machine.substr(0, machine.find('.')) + name.substr(machine.size());
-}
 
 class Names {
  public:
@@ -29,8 +21,7 @@ class Names {
       const Host& host = roster[node.value].host;
       const std::string address = to_string(host.address);
       const std::string machine = without_port(host.name);
-      const bool literal = machine == without_port(address);
-      const std::string brief = literal ? machine : without_domain(machine);
+      const std::string brief = without_domain(machine);
       std::vector names{host.name, machine, brief};
       if (!is_unknown(host.address)) {
         const uint16_t port = port_of(host.address);

@@ -12,6 +12,7 @@
 
 #include "base/files.hpp"
 #include "base/hash.hpp"
+#include "base/host_name.hpp"
 
 namespace pset {
 namespace {
@@ -110,12 +111,8 @@ Result<Names> expand_pattern(std::string_view pattern) {
   return names;
 }
 
-// Names are the same in any case.
-char lowered(char letter) { return letter >= 'A' && letter <= 'Z' ? letter - 'A' + 'a' : letter; }
-
 std::string place_of(const ListedHost& host) {
-  std::string place = host.host;
-  std::ranges::transform(place, place.begin(), lowered);
+  std::string place = lowered(host.host);
   place += ':';
   place += std::to_string(host.port);
   return place;
@@ -318,7 +315,7 @@ Result<ListedHost> parse_host(std::string_view text, uint16_t default_port) {
 }
 
 bool same_place(const ListedHost& one, const ListedHost& other) {
-  return one.port == other.port && std::ranges::equal(one.host, other.host, {}, lowered, lowered);
+  return one.port == other.port && lowered(one.host) == lowered(other.host);
 }
 
 uint64_t digest_of(const HostList& hosts) {

@@ -79,10 +79,6 @@ bool has_ipv6_address(const std::string& name) {
 
 }  // namespace
 
-bool is_numeric(const std::string& name) {
-  return name.find_first_not_of("0123456789.") == std::string::npos;
-}
-
 Result<Ips> look_up(const std::string& name) {
   if (in_addr literal{}; ::inet_pton(AF_INET, name.c_str(), &literal) == 1) {
     return Ips{ntohl(literal.s_addr)};

@@ -6,14 +6,13 @@
 #include <vector>
 
 #include "agreement/entry.hpp"
+#include "base/host_name.hpp"
 #include "wire/hosts.hpp"
 
 namespace pset {
 
 using Ips = std::vector<uint32_t>;  // in host byte order
 
-// Whether it is written as an address, rightly or not.
-[[nodiscard]] bool is_numeric(const std::string& name);
 // Fails with PSET_NOT_FOUND if the name service has no answer.
 [[nodiscard]] Result<Ips> look_up(const std::string& name);
 [[nodiscard]] Ips addresses_of_this_machine();

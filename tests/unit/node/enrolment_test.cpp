@@ -68,6 +68,20 @@ TEST(Enrolment, ARetiredHostStaysOutAtAnotherAddress) {
   EXPECT_EQ(fate.stop.value_or(Error()).status, PSET_EVICTED);
 }
 
+TEST(Enrolment, ARetiredHostStaysOutUnderAnotherSpelling) {
+  const auto stays_out = [](const char* retired, const char* comer) {
+    const RosterChange change{.added = {{{address_of(7), retired}, Incarnation(7)}},
+                              .retired = {NodeId(3)}};
+    return fate_of({{address_of(8), comer}, {new_seat(0).host}}, true, change).stop.has_value();
+  };
+  EXPECT_TRUE(stays_out("nid4", "NID4"));
+  EXPECT_TRUE(stays_out("nid4", "nid4.site"));
+  EXPECT_TRUE(stays_out("nid4.site:7000", "nid4:7000"));
+  EXPECT_FALSE(stays_out("nid4.east", "nid4.west"));
+  EXPECT_FALSE(stays_out("nid4:7000", "nid4:7001"));
+  EXPECT_FALSE(stays_out("10", "10.0.0.4"));
+}
+
 TEST(Enrolment, ARetiredHostStaysOutAtTheAddressOfASeatThatHasExpired) {
   const Host first = new_seat(2).host;
   const RosterChange moved{.added = {{{address_of(7), first.name}, Incarnation(7)}},
