@@ -14,25 +14,37 @@ bool is_refusal(const Error& error) {
 
 }  // namespace
 
+void Handover::prepare(CheckpointId committed) {
+  store_.note_committed(committed);
+  if (!threads_.reap()) return;
+  threads_.spawn([this] {
+    auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
+    const std::lock_guard lock(mutex_);
+    if (status) status_ = *std::move(status);
+  });
+}
+
 bool Handover::is_awaited() {
   const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
+  threads_.reap();
+  const std::lock_guard lock(mutex_);
   if (status) status_ = *status;
   if (!status_) return status.error().status == PSET_TIMED_OUT;
   const std::vector<admin::Seat>& roster = status_->roster;
   const bool in_touch = status && status->in_touch;
-  threads_.reap();
-  const std::lock_guard lock(mutex_);
   // Out of touch the roster may be old, and only the others can tell that they have left too.
   const auto stays = [&](const admin::Seat& seat) {
     return seat.launched && seat.keeper && seat.keeper != settings_.identity.address &&
            (in_touch || !gone_.contains(*seat.keeper));
   };
   const std::optional<MemoryCheckpoint>& last = status_->in_memory;
-  if (!last || last->fate == MemoryCheckpoint::Fate::kLost || status_->ended || status_->ending ||
-      std::ranges::none_of(roster, stays) || threads_.stop_descriptor() < 0) {
+  if (last) store_.note_committed(last->id);
+  const CheckpointId id = store_.committed();
+  const bool is_lost = last && last->id == id && last->fate == MemoryCheckpoint::Fate::kLost;
+  if (is_lost || status_->ended || status_->ending || std::ranges::none_of(roster, stays) ||
+      threads_.stop_descriptor() < 0) {
     return false;
   }
-  const CheckpointId id = last->id;
   bool awaited = false;
   for_each_number(store_.ranks_of(id), [&](uint32_t rank) {
     if (safe_.contains({id, rank})) return;
@@ -55,6 +67,7 @@ void Handover::start_asking(Address peer, CheckpointId id) {
     const std::lock_guard lock(mutex_);
     asking_.erase(peer);
     if (held ? held->leaving : is_refusal(held.error())) gone_.insert(peer);
+    if (held) store_.note_committed(held->committed);
     if (held && !held->leaving)
       for_each_number(held->ranks, [&](uint32_t rank) { safe_.insert({id, rank}); });
   });

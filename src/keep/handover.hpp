@@ -10,8 +10,10 @@ namespace pset::keep {
 
 class Handover {
  public:
-  Handover(const Settings& settings, const Store& store) : settings_(settings), store_(store) {}
+  Handover(const Settings& settings, Store& store) : settings_(settings), store_(store) {}
 
+  // After each commit: notes who could take it over, since the daemon may be gone when we leave.
+  void prepare(CheckpointId committed);
   // False once launchers that stay have all our parts of the committed checkpoint, or no world
   // can follow. Call it again and again.
   [[nodiscard]] bool is_awaited();
@@ -21,10 +23,10 @@ class Handover {
   void start_asking(Address peer, CheckpointId id);
 
   const Settings& settings_;
-  const Store& store_;
-  std::optional<admin::Status> status_;  // the last that the daemon gave
+  Store& store_;
   size_t next_seat_ = 0;
   std::mutex mutex_;
+  std::optional<admin::Status> status_;  // the last that the daemon gave
   std::set<Address> asking_;
   std::set<Address> gone_;  // they are leaving, or listen no more
   std::set<Part> safe_;

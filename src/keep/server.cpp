@@ -57,7 +57,8 @@ void Server::serve(Link& link) {
   if (!request) return;
   std::visit(Overloaded{[&](const Get& get) { give(link, get.part); },
                         [&](const List& list) {
-                          std::ignore = link.send(encode(Held{store_.ranks_of(list.id), leaving_}));
+                          std::ignore = link.send(
+                              encode(Held{store_.ranks_of(list.id), leaving_, store_.committed()}));
                         },
                         [&](const auto& /*other*/) { handler_(link, *request); }},
              *request);

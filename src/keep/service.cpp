@@ -11,7 +11,9 @@ namespace pset::keep {
 constexpr Duration kLongestTick = std::chrono::milliseconds(500);
 
 Service::Service(Settings settings, std::filesystem::path root)
-    : settings_(std::move(settings)), store_(std::make_unique<Store>(std::move(root))) {}
+    : settings_(std::move(settings)),
+      store_(std::make_unique<Store>(std::move(root))),
+      handover_(std::make_unique<Handover>(settings_, *store_)) {}
 
 Service::~Service() {
   end();
@@ -76,6 +78,7 @@ News Service::take_news(Time now) {
         [&](const auto& runner) { return runner->reap() && runner != runners_.back(); });
   }
   News news = runners_.back()->take_news(elapsed);
+  if (news.committed) handover_->prepare(*news.committed);
   if (const std::optional<CheckpointId> id = std::exchange(news.committed, std::nullopt);
       id && id->number > greatest_) {
     greatest_ = id->number;
@@ -97,7 +100,6 @@ std::optional<int64_t> Service::unsettled() const {
 bool Service::holds_last_copy() {
   if (runners_.empty()) return false;
   server_->note_leaving();
-  if (!handover_) handover_ = std::make_unique<Handover>(settings_, *store_);
   return handover_->is_awaited();
 }
 

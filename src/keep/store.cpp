@@ -48,4 +48,14 @@ Runs Store::ranks_of(CheckpointId id) const {
   return ranks;
 }
 
+void Store::note_committed(CheckpointId id) {
+  const std::lock_guard lock(mutex_);
+  committed_ = std::max(committed_, id);
+}
+
+CheckpointId Store::committed() const {
+  const std::lock_guard lock(mutex_);
+  return committed_;
+}
+
 }  // namespace pset::keep

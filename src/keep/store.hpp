@@ -34,18 +34,23 @@ class Store {
   // These two do nothing to a part that has been forgotten.
   void set_checksum(const Part& part, std::optional<Checksum> checksum);
   void note_peer(const Part& part, Address peer);
+  // An earlier one than committed() changes nothing.
+  void note_committed(CheckpointId id);
 
   // An empty entry if there is no such part.
   [[nodiscard]] Entry find(const Part& part) const;
   [[nodiscard]] Holdings holdings() const;
   // Those whose part of that checkpoint has a checksum.
   [[nodiscard]] Runs ranks_of(CheckpointId id) const;
+  // The last that this launcher has heard of.
+  [[nodiscard]] CheckpointId committed() const;
 
  private:
   const std::filesystem::path root_;
   std::atomic<uint64_t> drafts_ = 0;
   mutable std::mutex mutex_;
   std::map<Part, Entry> entries_;
+  CheckpointId committed_;
 };
 
 }  // namespace pset::keep

@@ -40,8 +40,9 @@ struct Offer {
 
 struct Held {
   Runs ranks;
-  bool leaving = false;  // the launcher is, and its copies will go with it
-  PSET_FIELDS(ranks, leaving)
+  bool leaving = false;    // the launcher is, and its copies will go with it
+  CheckpointId committed;  // as in Store
+  PSET_FIELDS(ranks, leaving, committed)
 };
 
 struct Receipt {

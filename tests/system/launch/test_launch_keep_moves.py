@@ -185,6 +185,22 @@ def test_a_handover_outlasts_trouble_with_the_daemons(start_job, preload, troubl
     eventually(lambda: not is_running(leaving))
 
 
+def test_a_launcher_whose_daemon_has_gone_hands_over_the_last_copies(start_job, preload):
+    job = start_job("--nodes", 1, "--spare-nodes", 2, "--grace", "10m", **preload(NO_ROOM))
+    job.await_spares(12)
+    job.commit(9)
+    job.commit(10)
+    slow = [mark(job, node, "slow") for node in (1, 2)]
+    leaving = job.world.launcher_pid(0)
+    job.cluster.kill_daemon(0)
+    os.kill(leaving, signal.SIGTERM)
+    time.sleep(8)  # for the launcher to give its daemon up, and to leave if it would
+    for file in slow:
+        file.unlink()
+    assert job.next_world() == restored(10)
+    eventually(lambda: not is_running(leaving))
+
+
 def test_a_launcher_that_is_asked_to_leave_stays_for_the_commit_of_its_seals(start_job):
     job = start_job("--nodes", 3, "--spare-nodes", 1, "--grace", "10m",
                     before="trap 'save 20; exit' TERM")
