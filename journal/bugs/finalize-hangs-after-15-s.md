@@ -5,5 +5,4 @@
 - **Fix.** After the job's end a daemon stays as long as a launcher uses its fences.
 - **Test.** `test_ranks_finish_saving_after_the_daemons_longest_stay`, seen to fail without the fix.
 - **Cost.** A frozen launcher keeps its daemon until either is killed. By reading, if ranks outlive `$PSET_GRACE`, the Slurm script waits 30 s more and says that no saved log shows the end; the epilog then saves it.
-- **Open,** from this fix, and found by a model tester of it. The next job's daemons wait only 17 s for the port, so they exit with 1 if the last job's ranks save for longer.
-  No fix was tried: a newcomer can't tell such a daemon from a running job's by its port. `test_the_next_job_waits_for_the_port_while_the_last_ones_ranks_save` is expected to fail.
+- It led to [another bug](next-job-gives-up-on-the-port.md).

@@ -16,7 +16,7 @@ Departure::Ranks Departure::find_ranks(const Node& node) {
   const auto has_rank = [&](ProcessId id) { return is_launched(id) && !processes.is_spare(id); };
   const std::optional<NodeId> self = node.self();
   Bitmap tasks;
-  directory.job_status().awaited().for_each([&](NodeId seat) {
+  (directory.job_status().awaited() & node.roster().voters()).for_each([&](NodeId seat) {
     if (launched == 0 || std::ranges::none_of(processes.live_on(seat), is_launched))
       tasks.set(seat);
   });

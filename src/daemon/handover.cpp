@@ -8,6 +8,7 @@
 #include "daemon/log_shelving.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
+#include "local/unix_socket.hpp"
 #include "node/parting.hpp"
 #include "storage/durable_log.hpp"
 #include "wire/stream.hpp"
@@ -22,11 +23,16 @@ constexpr Duration kRetryInterval = 20ms;
 // The daemon of a job that has ended may be waiting for a node that has yet to hear of it.
 constexpr Duration kAfterAnEnd = Parting::kLongest + 2s;
 
-// Tries for as long as the failure is a PSET_CONFLICT, up to `limit`.
+std::string sign_for(Address address) { return "pset-has-ended-at-" + to_string(address); }
+
+// Tries for as long as the failure is a PSET_CONFLICT, up to `limit`. A daemon at `holder` whose
+// job has ended is waited for, since it stays only while its ranks save their state.
 template <class Attempt>
-auto patiently(Logger& logger, Duration limit, Attempt attempt) {
-  const Time give_up_at = current_time() + limit;
+auto patiently(Logger& logger, Duration limit, Address holder, Attempt attempt) {
+  Time give_up_at = current_time() + limit;
   for (bool told = false;; told = true) {
+    if (current_time() + limit / 2 >= give_up_at && has_sign(sign_for(holder)))
+      give_up_at = current_time() + kAfterAnEnd;
     auto outcome = attempt();
     if (outcome || outcome.error().status != PSET_CONFLICT || current_time() >= give_up_at) {
       return outcome;
@@ -115,7 +121,7 @@ Result<> settle_in(const DaemonOptions& options, const DirectoryLock& lock, Logg
 // Jobs with ports of their own still share this one.
 Result<> await_metrics_port(const DaemonOptions& options, Logger& logger) {
   if (!options.metrics ||
-      patiently(logger, kAfterAnEnd, [&] { return hold_port(*options.metrics); }))
+      patiently(logger, kAfterAnEnd, *options.metrics, [&] { return hold_port(*options.metrics); }))
     return {};
   return fail(PSET_CONFLICT, "cannot listen on {} for --metrics: address already in use",
               to_string(*options.metrics));
@@ -154,18 +160,29 @@ Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
   return leave_job_note(lock.directory(), note);
 }
 
+std::vector<Descriptor> show_end(const DaemonOptions& options) {
+  std::vector<Descriptor> signs;
+  signs.push_back(raise_sign(sign_for(options.self.address)));
+  if (options.metrics) signs.push_back(raise_sign(sign_for(*options.metrics)));
+  return signs;
+}
+
 Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
   const Duration for_lock = read_end_note(options.dir) ? kAfterAnEnd : kHandoverTime;
+  const Address holder = read_job_note(options.dir).value_or(JobNote()).address;
   return check_not_a_cluster(options)
       .and_then([&] { return check_names_are_free(options.dir); })
-      .and_then(
-          [&] { return patiently(logger, for_lock, [&] { return lock_or_contest(options); }); })
+      .and_then([&] {
+        return patiently(logger, for_lock, holder, [&] { return lock_or_contest(options); });
+      })
       .and_then([&](DirectoryLock lock) {
         const auto take_port = [&] { return hold_port(options.self.address); };
         Result<Descriptor> port = take_port();
         return settle_in(options, lock, logger)
-            .and_then(
-                [&] { return port ? std::move(port) : patiently(logger, kAfterAnEnd, take_port); })
+            .and_then([&] {
+              return port ? std::move(port)
+                          : patiently(logger, kAfterAnEnd, options.self.address, take_port);
+            })
             .and_then([&](const Descriptor&) { return await_metrics_port(options, logger); })
             // The next daemon will find the directory there, and not sync its name.
             .or_else([&](const Error&) { std::ignore = lock.renew(); })

@@ -8,10 +8,13 @@
 
 namespace pset {
 
-// Locks the directory, and waits for the ports. Each may be held for a few seconds by a daemon
+// Locks the directory, and waits for the ports. Each may still be held by a daemon
 // whose job has just ended. Another job's files then go to DIR/earlier, and this job's come back
 // from there. A job without a name is refused, unless its log is here or the options allow it.
 [[nodiscard]] Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger);
+
+// While these are open, take_over() in the next job's daemon waits for this one.
+[[nodiscard]] std::vector<Descriptor> show_end(const DaemonOptions& options);
 
 // It keeps what an earlier daemon's note has said of the same job.
 [[nodiscard]] JobNote note_for(const DaemonOptions& options, const Result<JobNote>& old);

@@ -20,6 +20,10 @@ class SocketAddress {
     path.copy(address_.sun_path, sizeof address_.sun_path - 1);
   }
 
+  explicit SocketAddress(std::string_view abstract_name) {
+    abstract_name.copy(address_.sun_path + 1, sizeof address_.sun_path - 1);
+  }
+
   [[nodiscard]] const char* path() const { return address_.sun_path; }
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&address_); }
 
@@ -30,6 +34,15 @@ class SocketAddress {
 
 Descriptor new_socket() {
   return Descriptor(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+Result<Descriptor> connect_to(const SocketAddress& address, const std::string& action) {
+  Descriptor socket = new_socket();
+  if (!socket) return fail_errno(action);
+  if (::connect(socket.get(), address.get(), sizeof(sockaddr_un)) != 0) {
+    return fail_errno(action, errno == EACCES ? PSET_BAD_ARGUMENT : PSET_UNREACHABLE);
+  }
+  return same_user_peer(socket.get()).map([&](pid_t) { return std::move(socket); });
 }
 
 }  // namespace
@@ -51,14 +64,18 @@ Result<Descriptor> listen_at(const std::filesystem::path& directory, std::string
 }
 
 Result<Descriptor> connect_at(const std::filesystem::path& directory, std::string_view name) {
-  const std::string action = "reach a daemon at " + (directory / name).string();
-  const SocketAddress address(directory, name);
+  return connect_to({directory, name}, "reach a daemon at " + (directory / name).string());
+}
+
+Descriptor raise_sign(std::string_view name) {
   Descriptor socket = new_socket();
-  if (!socket) return fail_errno(action);
-  if (::connect(socket.get(), address.get(), sizeof(sockaddr_un)) != 0) {
-    return fail_errno(action, errno == EACCES ? PSET_BAD_ARGUMENT : PSET_UNREACHABLE);
-  }
-  return same_user_peer(socket.get()).map([&](pid_t) { return std::move(socket); });
+  if (::bind(socket.get(), SocketAddress(name).get(), sizeof(sockaddr_un)) != 0) return {};
+  ::listen(socket.get(), SOMAXCONN);
+  return socket;
+}
+
+bool has_sign(std::string_view name) {
+  return connect_to(SocketAddress(name), "read a sign").has_value();
 }
 
 Result<pid_t> same_user_peer(int socket) {

@@ -185,8 +185,6 @@ def test_the_next_job_waits_for_the_port_of_the_metrics(site):
     second.init("--wait=20s")
 
 
-@pytest.mark.xfail(reason="it waits for 17 s, and a daemon stays as long as its launcher",
-                   match="address already in use")
 def test_the_next_job_waits_for_the_port_while_the_last_ones_ranks_save(site):
     first = Job(site, [1], "a", PSET_JOB="first").begin("--port=17000")
     site.start([BIN / "pset", "launch", "--dir", first.dir(1), "--slots=1", "--grace=1m", "--",

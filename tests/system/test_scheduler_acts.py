@@ -6,7 +6,7 @@ import time
 
 import pytest
 from by_hand import Job
-from harness import PATIENCE_S, eventually
+from harness import BIN, PATIENCE_S, WORKER, eventually
 
 SHORT_PATIENCE = "--patience=1500ms"
 BEYOND_PATIENCE_S = 3
@@ -90,3 +90,12 @@ def test_a_daemon_that_is_started_to_ignore_sigterm_does(job):
     job.await_standing(3)
     end_through(job, 3)
     assert daemon.wait(PATIENCE_S) == 0 and "SIGTERM" not in job.messages(3)
+
+
+def test_a_retired_nodes_task_keeps_no_daemon_after_sigterm(job):
+    job.start_rank(3, command=[BIN / "pset", "task", "--", *WORKER])
+    eventually(lambda: job.status(1)["sets"])
+    job.await_latest(3)
+    assert job.pset(1, "retire", "--force", "2").returncode == 0
+    signal_all(job.daemons.values(), signal.SIGTERM)
+    assert [job.daemons[node].wait(PATIENCE_S) for node in (1, 2)] == [0, 0]
