@@ -35,7 +35,8 @@ typedef enum pset_status {
   PSET_TIMED_OUT = 10,
   PSET_UNREACHABLE = 11, /* the node's daemon does not answer */
   PSET_BAD_ARGUMENT = 12,
-  PSET_SYSTEM_ERROR = 13 /* out of memory, descriptors or threads; or commits were lost */
+  PSET_SYSTEM_ERROR = 13, /* out of memory, descriptors or threads; or commits were lost */
+  PSET_UNDERCUT = 14 /* a repeated commit once took effect, but a meeting has agreed on less */
 } pset_status;
 
 typedef struct pset_process pset_process; /* one attachment to the job */
@@ -145,7 +146,9 @@ pset_status pset_offer(pset_process* process, const char* name);
 
 /* Commits a value, such as the number of a complete checkpoint, if name@version is still current;
  * PSET_SUPERSEDED if not. It makes no new version, and an observer may call it. A meeting on `name`
- * at which nobody has a value gives the last one that was committed or agreed. */
+ * at which nobody has a value gives the last one that was committed or agreed. A repeat after
+ * PSET_UNKNOWN gives PSET_UNDERCUT if a meeting has lowered the value, and it is too late to commit
+ * again: keep both checkpoints then. */
 pset_status pset_commit(pset_process* process, const char* name, uint64_t version, int64_t value,
                         int64_t timeout_ms, pset_result* result);
 
@@ -229,6 +232,9 @@ pset_status pset_test(pset_request* request, pset_result* result);
 pset_status pset_finish(pset_request* request, pset_result* result);
 /* Frees a request as if it had timed out. */
 void pset_cancel(pset_request* request);
+/* For a binding whose caller was interrupted: makes the meeting that it has just collected wait to be
+ * collected again, as if the call had timed out. Ignores other results, and frees nothing. */
+void pset_give_back(pset_process* process, const pset_result* met);
 
 /* A descriptor to poll for reading, shared by this OS process's attachments to one daemon. It is
  * readable when a request may have finished or a view may have come. Call pset_acknowledge, which

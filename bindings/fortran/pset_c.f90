@@ -175,6 +175,11 @@ module pset_c
       import
       type(c_result), intent(out) :: result
     end function
+    subroutine c_give_back(process, met) bind(c, name='pset_give_back')
+      import
+      type(c_ptr), value :: process
+      type(c_result), intent(in) :: met
+    end subroutine
     integer(c_int) function c_world_save(met, descriptor) bind(c, name='pset_world_save')
       import
       type(c_result), intent(in) :: met

@@ -6,7 +6,7 @@ module pset_requests
   public :: pset_attach_start, pset_leave_start, pset_rejoin_start, pset_end_start
   public :: pset_latest_start, pset_lookup_start, pset_history_start, pset_wait_start
   public :: pset_meet_start, pset_rebuild_start, pset_commit_start, pset_publish_start
-  public :: pset_test, pset_finish, pset_cancel, pset_descriptor, pset_acknowledge
+  public :: pset_test, pset_finish, pset_cancel, pset_give_back, pset_descriptor, pset_acknowledge
 
 contains
 
@@ -165,6 +165,14 @@ contains
     type(pset_request), intent(inout) :: request
     if (c_associated(request%handle)) call c_cancel(request%handle)
     request%handle = c_null_ptr
+  end subroutine
+
+  subroutine pset_give_back(process, set, view, least, meeting)
+    type(pset_process), intent(in) :: process
+    type(pset_set), intent(in) :: set
+    type(pset_view), intent(in) :: view
+    integer(int64), intent(in) :: least, meeting
+    call c_give_back(process%handle, c_result(view%handle, set%handle, least, meeting))
   end subroutine
 
   integer function pset_descriptor(process)

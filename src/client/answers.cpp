@@ -125,6 +125,10 @@ struct Outlook {
                      version.value);
     }
     if (visit) return visit->view ? MaybeAnswer(uncollected(PSET_CONFLICT, *visit)) : std::nullopt;
+    if (attachment.attendance.has_missed(call.set)) {
+      return refusal(PSET_CONFLICT, "a meeting on {}@{} was given back too late; rebuild", name,
+                     version.value);
+    }
     if (set->members.rank_of(attachment.id)) return std::nullopt;
     return refusal(PSET_BAD_ARGUMENT, "process {} is not a member of {}@{}", attachment.id.value,
                    name, version.value);
@@ -258,23 +262,24 @@ MaybeAnswer judge_last_request(const Session& session, const OpenCall& open, Tim
 
 }  // namespace
 
-// A commit that has once taken effect is never said to have failed: pset_set_committed may give it.
+// A commit that has once taken effect gets no refusal, which would mean that nothing has changed.
 std::optional<Answer> judge(const Session& session, const OpenCall& open, Time now) {
   MaybeAnswer answer = judge_last_request(session, open, now);
-  if (!answer || !open.earlier) return answer;
-  if (open.immediate || open.submission->outcome || answer->status == PSET_ENDED) return Answer{};
-  return unknown_fate("a meeting has lowered the value since the first try");
+  if (!answer || !open.earlier || answer->status == PSET_OK) return answer;
+  const std::string lowered = "a meeting has lowered the value since the first try took effect";
+  if (open.immediate || open.submission->has_failed() || answer->status == PSET_ENDED)
+    return refusal(PSET_UNDERCUT, "{}, and {}", lowered, answer->message);
+  return unknown_fate(lowered);
 }
 
 bool needs_own_request(const Session& session, const OpenCall& open) {
   if (!open.submission || !open.submission->outcome) return false;
-  if (const auto* commit = std::get_if<CommitCall>(&open.call)) {
-    if (open.ask == 0) return false;
-    return open.submission->has_succeeded() ? session.replica.is_undercut(commit->keep)
-                                            : open.submission->author != open.caller;
-  }
+  const Submission& submission = *open.submission;
+  if (open.is_retried() && submission.has_failed()) return submission.author != open.caller;
+  if (const auto* commit = std::get_if<CommitCall>(&open.call))
+    return open.ask != 0 && session.replica.is_undercut(commit->keep);
   return std::holds_alternative<LeaveCall>(open.call) &&
-         std::holds_alternative<Attach>(open.submission->request.action);
+         std::holds_alternative<Attach>(submission.request.action);
 }
 
 Time give_up_time(const Session& session, const OpenCall& open) {

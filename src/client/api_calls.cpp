@@ -310,6 +310,17 @@ void pset_cancel(pset_request* request) {
   });
 }
 
+void pset_give_back(pset_process* process, const pset_result* met) {
+  if (!met || met->meeting == 0 || !met->set || !met->view) return;
+  guarded([&] {
+    return check_process(process).map([&] {
+      if (met->set->provenance.job != process->link->job()) return;
+      process->link->take_back(*process->member, {met->set->set->id, met->meeting, met->value,
+                                                  met->view->view, met->set->past});
+    });
+  });
+}
+
 void pset_result_clear(pset_result* result) {
   if (!result) return;
   pset_view_free(result->view);

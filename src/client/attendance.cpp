@@ -54,6 +54,15 @@ void Attendance::drop(const std::string& name) {
   std::erase_if(visits_, [&](const Visit& visit) { return visit.set.name == name; });
 }
 
+void Attendance::take_back(Visit met, Epoch given) {
+  if (find(met.set.name)) return;
+  if (is_met_before(met, given)) {
+    missed_.insert(met.set);
+  } else {
+    arrive(std::move(met));
+  }
+}
+
 void Attendance::drop_before(Epoch epoch) {
   std::erase_if(visits_, [&](const Visit& visit) { return is_met_before(visit, epoch); });
 }
@@ -91,7 +100,8 @@ Version Attendance::left_alone(const std::string& name, ProcessId self, const Vi
   const Visit* visit = find(name);
   const SetPointer met = visit && visit->view ? visit->view->find(name) : nullptr;
   for (const SetPointer& set : {view.find(name), met}) {
-    if (set && set->epoch <= lost_at_ && set->members.rank_of(self)) return set->id.version;
+    if (set && (set->epoch <= lost_at_ || has_missed(set->id)) && set->members.rank_of(self))
+      return set->id.version;
   }
   return {};
 }

@@ -48,6 +48,11 @@ class Attendance {
   // The entry of an alarm has come. Keeps the visits that it foretold only if it was not void.
   void settle_alarm(const Replica& replica);
   void drop(const std::string& name);
+  // Undoes a collection. If the attachment has been given a later epoch since, it can't be given
+  // that view again, and so has missed the meeting.
+  void take_back(Visit met, Epoch given);
+  // Then it is out of step with the other members, until there is a new version.
+  [[nodiscard]] bool has_missed(const SetName& set) const { return missed_.contains(set); }
   // Drops the outcomes whose views are older than `epoch`.
   void drop_before(Epoch epoch);
   // The attachment has a new id. An outcome stays only for a call that is open now, since the next
@@ -90,6 +95,7 @@ class Attendance {
   std::vector<Visit> visits_;
   std::vector<std::string> called_;
   std::set<SetName> forfeited_;
+  std::set<SetName> missed_;
   std::string offered_;
   Epoch lost_at_;  // 0 if it has never been out of touch
 };

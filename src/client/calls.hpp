@@ -27,7 +27,7 @@ struct Attachment {
   ProcessId id;
   Cause cause = Cause::kCrashed;  // of its eviction
   bool dismissed = false;         // the daemon has said that it is out, though no entry has
-  bool knows_new_rank = false;    // it has been given a set that has the id from `joining`
+  bool unaware = false;  // it has rejoined, and no call has said so or given a set with the new id
   Marks marks;
   Attendance attendance;
   SubmissionPointer joining;  // until a call has said OK, or the program acts under its new id
@@ -127,6 +127,11 @@ struct OpenCall {
   bool casual = false;
   bool deferred = false;  // its next step waits for the client to catch up
 
+  // Whether Retries keeps its request.
+  [[nodiscard]] bool is_retried() const {
+    return submission &&
+           (std::holds_alternative<CommitCall>(call) || std::holds_alternative<EndCall>(call));
+  }
   [[nodiscard]] bool meets(const Attachment& member, const std::string& name) const {
     return attachment.get() == &member && meeting_name && *meeting_name == name;
   }

@@ -240,6 +240,7 @@ void Client::admit(const Attached& attached) {
     attachment.marks.begin_at(session_.replica.view().epoch());
   } else {
     attachment.marks.skip_to(session_.replica.view().epoch());
+    attachment.unaware = true;
     moved_ = true;
   }
   members_.erase(attachment.id);
@@ -248,7 +249,6 @@ void Client::admit(const Attached& attached) {
   attachment.state = State::kIn;
   attachment.attendance.rejoin();
   attachment.leaving = nullptr;
-  attachment.knows_new_rank = false;
   attachment.unheard = {};
   members_[attachment.id] = joining.mapped();
   member_ids_.insert(attachment.id);
@@ -263,7 +263,9 @@ void Client::depart(const Departed& departed) {
     const auto member = members_.extract(process);
     if (!member) continue;
     member_ids_.erase(process);
-    member.mapped()->state = departed.cause == Cause::kLeft ? State::kLeft : State::kEvicted;
+    // One that rejoins has its new id by now, so this is a leave: see Leave::unaware.
+    const bool left = departed.cause == Cause::kLeft || departed.cause == Cause::kRejoined;
+    member.mapped()->state = left ? State::kLeft : State::kEvicted;
     member.mapped()->cause = departed.cause;
   }
 }

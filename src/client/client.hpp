@@ -52,6 +52,8 @@ class Client {
   // The call's answer, which counts as given now and ends the call; or nothing yet.
   [[nodiscard]] std::optional<Answer> poll(Time now, CallId id);
   void cancel(CallId id);
+  // As pset_give_back.
+  void take_back(Attachment& attachment, Visit met);
   // A lookup of a current version in one step; null if it needs a LookupCall.
   [[nodiscard]] SetPointer look_up_current(Attachment& attachment, std::string_view name,
                                            Version version);

@@ -16,11 +16,6 @@ const SubmissionPointer& resume(SubmissionPointer& slot, Submission::Action acti
   return slot;
 }
 
-bool is_retried(const OpenCall& open) {
-  return open.submission && (std::holds_alternative<CommitCall>(open.call) ||
-                             std::holds_alternative<EndCall>(open.call));
-}
-
 // A rejoin with a timeout of 0 is over before it is sent, so one such call's request stays wanted.
 bool outlives_its_call(const OpenCall& open) {
   const State state = open.attachment->state;
@@ -49,8 +44,7 @@ bool repeats(const OpenCall& later, const OpenCall& earlier) {
 
 // A program that knows of a rank under its new id means the next rejoin to give that up.
 void note_rank_in(const Set& set, Attachment& attachment) {
-  if (attachment.has_rejoined_untold() && set.members.rank_of(attachment.id))
-    attachment.knows_new_rank = true;
+  if (attachment.unaware && set.members.rank_of(attachment.id)) attachment.unaware = false;
 }
 
 }  // namespace
@@ -106,7 +100,7 @@ void Client::begin_leave(OpenCall& open) {
   } else if (attachment.state == State::kObserving || attachment.state == State::kLeft) {
     open.immediate = Answer{};
   } else {
-    pursue(open, resume(attachment.leaving, Leave{}));
+    pursue(open, resume(attachment.leaving, Leave{attachment.unaware}));
   }
 }
 
@@ -117,7 +111,7 @@ void Client::begin_join(OpenCall& open) {
     // A rejoin that took effect after its call gave up is still to be collected. A poll can mean
     // nothing else, since it can't take a process out of the job.
     const bool collectable = attachment.has_rejoined_untold() &&
-                             (!attachment.knows_new_rank || open.deadline <= open.started);
+                             (attachment.unaware || open.deadline <= open.started);
     const bool spare = options.role == PSET_ROLE_SPARE || attachment.state != State::kOutside;
     if (!collectable) {
       resume(attachment.joining, Attach{options.label, options.contact, spare, attachment.id,
@@ -160,6 +154,9 @@ void Client::pursue(OpenCall& open, const SubmissionPointer& submission) {
     open.immediate = exclusion(attachment, *submission->author);
     if (open.immediate) return;
   }
+  // An earlier attempt's value may have been undercut in entries that this node has yet to get.
+  if (std::holds_alternative<CommitCall>(open.call) && submission->may_take_effect())
+    open.ask = session_.queries.ask_latest();
   open.submission = submission;
   submissions_.pursue(submission,
                       open.deadline == kNever ? Duration() : open.deadline - open.started);
@@ -169,10 +166,7 @@ void Client::pursue(OpenCall& open, const SubmissionPointer& submission) {
 
 void Client::retry(OpenCall& open, const Submission::Action& action) {
   Retries& retries = open.attachment->retries;
-  const SubmissionPointer submission = retries.take_up(action);
-  // The earlier attempt's value may have been undercut in entries that this node has yet to get.
-  if (std::holds_alternative<Keep>(action) && submission->may_take_effect())
-    open.ask = session_.queries.ask_latest();
+  const SubmissionPointer submission = retries.take_up(action, open.attachment->id);
   pursue(open, submission);
   if (open.immediate) retries.put_down(submission, false, session_.replica.view());
 }
@@ -185,9 +179,13 @@ void Client::follow_up(Time now, OpenCall& open) {
   open.submission = nullptr;
   open.ask = 0;
   open.started = std::min(now, open.deadline);
+  open.caller = open.attachment->id;
   if (undercut) {
-    open.earlier = open.attachment->retries.take_up(settled->request.action);
-    pursue(open, resume(open.earlier->again, settled->request.action));
+    const Submission::Action& action = settled->request.action;
+    open.earlier = open.attachment->retries.take_up(action, open.caller);
+    SubmissionPointer& again = open.earlier->again;
+    if (again && again->is_void_for(open.caller)) again = nullptr;
+    pursue(open, resume(again, action));
   } else {
     begin(open);
   }
@@ -265,6 +263,7 @@ void Client::renew(const SetName& set) {
 }
 
 void Client::arrive(Time now, Attachment& attachment, const Set& set, int64_t value) {
+  if (attachment.attendance.has_missed(set.id)) return;
   if (attachment.attendance.find(set.id.name) || !set.members.rank_of(attachment.id)) return;
   // Every meeting on this version needed this attachment, so the view's count is also its own.
   const uint64_t meeting = session_.replica.view().meetings(set.id.name) + 1;
@@ -289,6 +288,7 @@ std::optional<Answer> Client::poll(Time now, CallId id) {
   Attachment& attachment = *open.attachment;
   if (answer->status == PSET_OK && open.submission && open.submission == attachment.joining) {
     attachment.joining = nullptr;
+    attachment.unaware = false;
   }
   if (answer->status == PSET_UNKNOWN && open.meeting_name) {
     attachment.attendance.tell_doubt(*open.meeting_name);
@@ -311,13 +311,22 @@ void Client::give(Attachment& attachment, const Answer& answer) {
   if (answer.view) {
     attachment.attendance.drop_before(answer.view->epoch());
     attachment.marks.give(answer.view);
-    if (attachment.joining)
+    if (attachment.unaware)
       answer.view->for_each([&](const SetPointer& set) { note_rank_in(*set, attachment); });
   } else if (answer.set && !answer.history) {
     attachment.attendance.drop_before(answer.set->epoch);
     attachment.marks.give(*answer.set);
     note_rank_in(*answer.set, attachment);
   }
+}
+
+void Client::take_back(Attachment& attachment, Visit met) {
+  const SetPointer set = met.view->find(met.set.name);
+  if (!set || !set->members.rank_of(attachment.id)) return;
+  const bool has_met_again = session_.replica.find(met.set.name, met.set.version) &&
+                             session_.replica.view().meetings(met.set.name) != met.meeting;
+  if (!has_met_again) attachment.attendance.take_back(std::move(met), attachment.marks.floor());
+  stirred_ = true;
 }
 
 void Client::cancel(CallId id) { end_call(id, PSET_TIMED_OUT); }
@@ -327,7 +336,7 @@ void Client::let_go(OpenCall& open, bool told_outcome) {
     submissions_.abandon(*open.submission);
     if (!open.submission->is_in_doubt()) joining_.erase(open.submission->request.id);
   }
-  if (is_retried(open)) {
+  if (open.is_retried()) {
     open.attachment->retries.put_down(open.submission, told_outcome, session_.replica.view());
   }
 }

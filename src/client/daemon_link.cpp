@@ -161,6 +161,12 @@ void DaemonLink::cancel(CallId id) {
   give_out(read_clock());
 }
 
+void DaemonLink::take_back(const Member& member, Visit met) {
+  const Lock lock(mutex_);
+  client_.take_back(*member.attachment, std::move(met));
+  give_out(read_clock());
+}
+
 SetPointer DaemonLink::look_up_current(const Member& member, std::string_view name,
                                        Version version) {
   const Lock lock(mutex_);

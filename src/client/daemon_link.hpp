@@ -71,6 +71,7 @@ class DaemonLink {
   // As start() and finish(), but wakes nobody else.
   [[nodiscard]] Answer run(Member& member, Call call, int64_t timeout_ms);
   void cancel(CallId id);
+  void take_back(const Member& member, Visit met);
 
   // Null if it takes a LookupCall.
   [[nodiscard]] SetPointer look_up_current(const Member& member, std::string_view name,

@@ -79,7 +79,7 @@ const char* pset_status_name(pset_status status) {
   static constexpr std::array kNames{"ok",           "pending",     "no quorum", "outcome unknown",
                                      "conflict",     "superseded",  "evicted",   "ended",
                                      "not found",    "not yet",     "timed out", "unreachable",
-                                     "bad argument", "system error"};
-  static_assert(kNames.size() == PSET_SYSTEM_ERROR + 1);
+                                     "bad argument", "system error", "undercut"};
+  static_assert(kNames.size() == PSET_UNDERCUT + 1);
   return static_cast<size_t>(status) < kNames.size() ? kNames[status] : "invalid status";
 }

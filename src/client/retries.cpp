@@ -13,17 +13,12 @@ bool is_superseded(const SetName& set, const View& view) {
   return set.version < last || (set.version == last && !view.find(set.name));
 }
 
-// A desk's word that nothing was sent can come after the last call has given up.
-bool came_to_nothing(const Submission& submission) {
-  return !submission.has_succeeded() && !submission.is_in_doubt();
-}
-
 }  // namespace
 
-SubmissionPointer Retries::take_up(const Submission::Action& action) {
+SubmissionPointer Retries::take_up(const Submission::Action& action, ProcessId caller) {
   SubmissionPointer& kept = kept_[key_of(action)];
   if (const auto* keep = std::get_if<Keep>(&action); keep && !kept) kept = revive(*keep);
-  if (!kept || came_to_nothing(*kept)) kept = std::make_shared<Submission>(action);
+  if (!kept || kept->is_void_for(caller)) kept = std::make_shared<Submission>(action);
   return kept;
 }
 

@@ -16,7 +16,7 @@ namespace pset {
 class Retries {
  public:
   // The request that this call repeats, or else a new one.
-  [[nodiscard]] SubmissionPointer take_up(const Submission::Action& action);
+  [[nodiscard]] SubmissionPointer take_up(const Submission::Action& action, ProcessId caller);
   // A call has stopped waiting for it; `told` if its answer was the outcome. All outcomes up to
   // `view` have been settled.
   void put_down(const SubmissionPointer& submission, bool told, const View& view);

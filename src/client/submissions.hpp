@@ -23,6 +23,10 @@ struct Submission {
   [[nodiscard]] bool is_in_doubt() const { return !outcome && (callers > 0 || exposures > 0); }
   // Or has done so.
   [[nodiscard]] bool may_take_effect() const { return exposures > 0 && !has_failed(); }
+  // Whether it has had no effect, and can have none for a call of this process.
+  [[nodiscard]] bool is_void_for(ProcessId caller) const {
+    return !has_succeeded() && !may_take_effect() && (!is_in_doubt() || author != caller);
+  }
 
   Request request;
   std::optional<ProcessId> author;    // who made the first call; it stays, even after a failure

@@ -97,7 +97,7 @@ bool SupervisorServer::receive(Connection& connection) {
     programs_.recall(connection.id, report->ranks);
     connection.idle.clear();
     for (size_t place = 0; place < report->ranks.size(); ++place) {
-      if (report->ranks[place].standing == supervision::Standing::kSpare)
+      if (report->ranks[place].standing <= supervision::Standing::kSpare)
         connection.idle.push_back(place);
     }
     connection.report = *std::move(report);
@@ -187,7 +187,7 @@ bool SupervisorServer::submit(Time now, Supervision summary) {
   const Spell spell = node_.spell();
   if (spell == Spell() || (submission_ && submission_->spell == spell)) return false;
   const bool died = summary.died;
-  Request request{.base = node_.applied(), .action = std::move(summary)};
+  Request request{.base = node_.applied(), .action = std::move(summary), .seen = node_.directory().view().epoch()};
   if (!node_.can_submit(request)) return false;
   request.id = RequestId(random_id());
   submission_ = {request.id, spell, died};

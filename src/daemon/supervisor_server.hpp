@@ -40,7 +40,7 @@ class SupervisorServer {
     std::optional<ReadWatch> watch;
     bool readable = true;
     std::optional<supervision::Report> report;
-    std::vector<size_t> idle;  // its ranks that were spares when it reported
+    std::vector<size_t> idle;  // its ranks that were spares, or out, when it reported
     bool exit_is_logged = false;
   };
   struct Submission {

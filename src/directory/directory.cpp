@@ -202,6 +202,7 @@ void Directory::apply_world(Index index, Duration time, const Change& change) {
 Result<> Directory::apply_controls(const Change& change) {
   if (change.end && !ended_) ended_ = change.end;
   if (change.status) job_status_.apply(*change.status);
+  if (!change.enlisted.empty()) job_status_.note_enlistment(view_.epoch());
   if (change.hold) held_ = change.hold->held;
   for (const auto& [node, count] : change.slots) {
     if (!layout_.sets.empty()) slot_counts_[node] = count;

@@ -7,7 +7,9 @@ void JobStatus::apply(const StatusChange& change) {
     const auto [node, stake] = *change.stake;
     stake != Stake::kNone ? awaited_.set(node) : awaited_.clear(node);
     stake == Stake::kResults ? with_results_.set(node) : with_results_.clear(node);
+    supervised_.set(node);
   }
+  awaited_.merge(change.staked);
   if (!loss_) loss_ = change.loss;
   provisional_ = provisional_ || change.provisional;
   if (!conclusion_) conclusion_ = change.conclusion;

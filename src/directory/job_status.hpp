@@ -40,13 +40,19 @@ struct StatusChange {
   std::optional<End> conclusion;
   std::optional<EndCaller> caller;  // of an end that lacks results, unless exits with 0 follow
   Runs finished;                    // as in Supervision
-  PSET_FIELDS(stake, loss, exits, provisional, conclusion, caller, finished)
+  Bitmap staked;  // nodes without a stake, on which a spare gets a rank
+  PSET_FIELDS(stake, loss, exits, provisional, conclusion, caller, finished, staked)
 };
 
 class JobStatus {
  public:
   void apply(const StatusChange& change);
+  void note_enlistment(Epoch epoch) { last_enlistment_ = epoch; }
 
+  // The last epoch in which a spare got a rank.
+  [[nodiscard]] Epoch last_enlistment() const { return last_enlistment_; }
+  // The nodes that have had supervisors, and have nothing at stake now.
+  [[nodiscard]] Bitmap at_rest() const { return supervised_ - awaited_; }
   // The nodes whose supervisors have yet to report.
   [[nodiscard]] const Bitmap& awaited() const { return awaited_; }
   // Never kMembers: a daemon logs that as kRanks, for as long as it holds.
@@ -66,9 +72,11 @@ class JobStatus {
   bool provisional_ = false;
   std::optional<End> conclusion_;
   std::optional<EndCaller> caller_;
+  Bitmap supervised_;
+  Epoch last_enlistment_;
 
  public:
-  PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_, caller_)
+  PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_, caller_, supervised_, last_enlistment_)
 };
 
 }  // namespace pset

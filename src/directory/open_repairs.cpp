@@ -35,16 +35,12 @@ void OpenRepairs::note_loss(Index index, ProcessId member, Cause cause) {
 
 void OpenRepairs::apply(Index index, const Change& change, const View& view) {
   if (change.status) note_finished(change.status->finished, finished_);
-  if (!change.sets.empty()) changed_in_ = index;
   if (!change.sets.empty() && std::exchange(lost_in_, Index()) == index) open(change, view);
   for (const SetChange& changed : change.sets) {
     if (!changed.deleted) continue;
     for (Repair& repair : open_) std::erase(repair.sets, changed.set.name);
   }
-  for (const Met& met : change.met) {
-    const SetPointer set = view.find(met.set.name);
-    close(met.set.name, view, changed_in_ == index && set && set->epoch == view.epoch());
-  }
+  for (const Met& met : change.met) close(met.set.name, view, met.offered);
   std::erase_if(open_, [](const Repair& repair) { return repair.sets.empty(); });
 }
 

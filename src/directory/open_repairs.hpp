@@ -35,7 +35,7 @@ class OpenRepairs {
   struct Mending {
     std::string set;
     Epoch epoch;
-    std::optional<Runs> members;  // none if offers alone made it hold: then any caller must see it
+    std::optional<Runs> members;  // none if it needed an offer: then any caller must see it
     std::vector<ProcessId> lost;
     PSET_FIELDS(set, epoch, members, lost)
   };
@@ -46,12 +46,11 @@ class OpenRepairs {
   std::vector<Repair> open_;
   Index lost_in_;
   std::vector<ProcessId> lost_;  // in that entry
-  Index changed_in_;             // the last entry that changed a set
   std::vector<Mending> mendings_;
   RunTable<uint32_t> finished_;  // 1 for each process of a task that exited with 0
 
  public:
-  PSET_ALL_FIELDS(open_, lost_in_, lost_, changed_in_, mendings_, finished_)
+  PSET_ALL_FIELDS(open_, lost_in_, lost_, mendings_, finished_)
 };
 
 }  // namespace pset

@@ -44,7 +44,11 @@ struct Attach {
 };
 
 // The author leaves.
-struct Leave {};
+struct Leave {
+  // It has not been told of its rejoin, nor of any rank since. So spares may take its ranks.
+  bool unaware = false;
+  PSET_FIELDS(unaware)
+};
 
 enum class EditKind : uint8_t {
   kCreate,
@@ -318,7 +322,7 @@ struct Request {
                Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint, WorldNote, Swap,
                DeclareKeeper>
       action;
-  Epoch seen;  // with an End: the newest that its caller had been given
+  Epoch seen;  // with an End or a Supervision: the newest that its sender had been given
   PSET_FIELDS(id, base, node, author, action, seen)
 };
 
@@ -394,6 +398,8 @@ struct StuckMeeting {
   uint64_t meeting = 0;
   uint32_t missing_count = 0;
   Runs missing_ranks;  // the first few dozen runs, vacant ranks included
+  // One without a set is no meeting: see planning/vigils.hpp.
+  [[nodiscard]] bool is_standstill() const { return set.name.empty(); }
   PSET_FIELDS(set, meeting, missing_count, missing_ranks)
 };
 

@@ -151,13 +151,23 @@ void Meetings::count(const Arrival& arrival, const View& view, Time now, const I
   if (open.missing == 0 && missing_before > 0) complete_.push_back(name);
 }
 
+bool Meetings::is_offered(const Open& open) const {
+  const auto offers = offers_.find(open.set->id.name);
+  if (open.meeting != 1 || offers == offers_.end()) return false;
+  bool any = false;
+  open.members.for_each_word_apart(
+      {}, [&](WordNumber word, uint64_t ids) { any |= (offers->second.word(word) & ids) != 0; });
+  return any;
+}
+
 std::vector<Met> Meetings::take_complete(Time now) {
   std::vector<Met> completed;
   for (const std::string& name : std::exchange(complete_, {})) {
     const auto place = open_.find(name);
     if (place == open_.end() || place->second.missing > 0 || place->second.arrived.empty())
       continue;
-    completed.push_back({place->second.set->id, place->second.meeting, place->second.value});
+    const Open& open = place->second;
+    completed.push_back({open.set->id, open.meeting, open.value, {}, is_offered(open)});
     close(place, now);
   }
   return completed;

@@ -87,6 +87,7 @@ class Meetings {
 
   [[nodiscard]] Time clock(Time now) const { return std::min(now, paused_at_) - paused_for_; }
   void count(const Arrival& arrival, const View& view, Time now, const IdSet& more = {});
+  [[nodiscard]] bool is_offered(const Open& open) const;
   [[nodiscard]] Time let_go_at(ProcessId process) const;
   void start_clock(Open& open, Time now);
   void close(std::map<std::string, Open>::iterator open, Time now);

@@ -17,6 +17,20 @@ constexpr Duration kPartialFillGap = std::chrono::seconds(2);
 
 Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }
 
+// A spare may meet, and the job end, before its node has said a word.
+Bitmap staked_by(const Change& change, const Directory& before) {
+  Bitmap staked;
+  const Bitmap at_rest = change.enlisted.empty() ? Bitmap() : before.job_status().at_rest();
+  if (at_rest.empty()) return staked;
+  for (const Enlisted& pairs : change.enlisted) {
+    for (uint32_t pair = 0; pair <= pairs.followers; ++pair) {
+      const auto spare = before.process(ProcessId(pairs.spare.value + pair));
+      if (spare && at_rest.test(spare->node)) staked.set(spare->node);
+    }
+  }
+  return staked;
+}
+
 }  // namespace
 
 OpenBatch::OpenBatch(PlannerState& state, const Planner::Moment& moment)
@@ -117,6 +131,8 @@ void OpenBatch::add_epoch(Change change) {
       change.emptied.push_back(*std::move(emptied));
   }
   change.disbanded = disbanded_by(change, directory_);
+  if (Bitmap staked = staked_by(change, directory_); !staked.empty())
+    change.status = {.staked = std::move(staked)};
   writer_.add(std::move(change));
 }
 

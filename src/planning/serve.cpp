@@ -127,9 +127,10 @@ class Server {
       batch_.depart(member, Cause::kDrained);
   }
 
-  Result<> carry_out(const Request& request, const Leave& /*leave*/) {
+  Result<> carry_out(const Request& request, const Leave& leave) {
     if (request.author == ProcessId()) return fail(PSET_BAD_ARGUMENT, "only a process can leave");
-    batch_.depart(request.author, Cause::kLeft);
+    const bool refill = leave.unaware && !directory_.processes().is_spare(request.author);
+    batch_.depart(request.author, refill ? Cause::kRejoined : Cause::kLeft);
     return {};
   }
 
@@ -171,11 +172,19 @@ class Server {
     return {};
   }
 
+  // It gives up a stake, but its node may have got a member since it was sent.
+  [[nodiscard]] bool is_overtaken(const Request& request, const Supervision& word) const {
+    const JobStatus& status = directory_.job_status();
+    return word.stake == Stake::kNone && !word.died && status.awaited().test(request.node) &&
+           request.seen < status.last_enlistment() && has_members_on(directory_, request.node);
+  }
+
   Result<> carry_out(const Request& request, const Supervision& word) {
     const NodeId node = request.node;
     if (node.value >= kMaxNodes) return fail(PSET_BAD_ARGUMENT, "there is no node {}", node.value);
     StatusChange change{NodeStake{node, word.stake}, word.loss, word.exits};
     change.finished = word.finished;
+    if (is_overtaken(request, word)) change.stake->stake = Stake::kRanks;
     // Before the end, results that are still at stake are another supervisor's.
     const bool others_hold_them = word.stake == Stake::kResults && !directory_.ended();
     if (word.died && !word.loss && !others_hold_them && may_hold_results(directory_, node))

@@ -93,7 +93,7 @@ TEST_F(Arguments, NullIsRefusedOrReadsAsEmpty) {
 
 TEST_F(Arguments, EachStatusHasItsOwnName) {
   std::set<std::string> names;
-  for (int status = PSET_OK; status <= PSET_SYSTEM_ERROR + 1; ++status) {
+  for (int status = PSET_OK; status <= PSET_UNDERCUT + 1; ++status) {
     EXPECT_TRUE(names.insert(pset_status_name(static_cast<pset_status>(status))).second);
   }
   EXPECT_STREQ(pset_status_name(PSET_NO_QUORUM), "no quorum");

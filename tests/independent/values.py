@@ -56,7 +56,7 @@ def arrivals(record: Record) -> dict[int, float]:
 def last_commit_is_told(record: Record) -> Verdicts:
     """A meeting or world is told a value that was not refused, and none that was overwritten."""
     commits, not_before = _commits(record), arrivals(record)
-    done = [commit for commit in commits.values() if commit.last.status == "OK"]
+    done = [commit for commit in commits.values() if commit.last.status in ("OK", "UNDERCUT")]
     firsts = {call.got["stamp"]: call for call in reversed(record.ops("meet", "rebuild", "world"))
               if call.status == "OK"}
     for stamp, call in firsts.items() if commits else []:
@@ -66,7 +66,7 @@ def last_commit_is_told(record: Record) -> Verdicts:
         if not told:
             known = call.got["committed"] == NO_VALUE and not earlier
             yield None if known else f"{call}, after {len(earlier)} commits"
-        elif told.last.status not in ("OK", "OPEN", "UNKNOWN"):
+        elif told.last.status not in ("OK", "UNDERCUT", "OPEN", "UNKNOWN"):
             yield f"{call} has the value of {told.last}, first tried in {told.first}"
         elif told.version > call.got["version"] or told.first.start > call.end + record.skew:
             yield f"{call} came before {told.first}"

@@ -252,8 +252,7 @@ def test_an_attach_that_is_short_of_descriptors_says_so(make_cluster):
         assert rank.wait(PATIENCE_S) == 0, free
 
 
-@pytest.mark.parametrize("superseded", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a current version can commit afresh"))])
+@pytest.mark.parametrize("superseded", [False, True])
 def test_a_repeated_commit_that_succeeds_is_what_spares_get(make_cluster, superseded):
     cluster = make_cluster().up(1, ONE)
     with pset.attach(cluster.node(0), rank=0) as me:
@@ -262,5 +261,19 @@ def test_a_repeated_commit_that_succeeds_is_what_spares_get(make_cluster, supers
             eventually(lambda: me.meet(world, 5).set.committed == 10)
         if superseded:
             me.rebuild("world", 5, newer_than=1)
-        me.commit("world", 1, 10)
-        assert me.rebuild("world").value == 10
+        with pytest.raises(pset.Undercut) if superseded else contextlib.nullcontext():
+            me.commit("world", 1, 10)
+        met = me.rebuild("world")
+        assert (met.value, met.set.committed) == (5 if superseded else 10, 10)
+
+
+def test_a_leave_after_a_rejoin_in_doubt_leaves_the_rank_to_a_spare(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    with pset.attach(cluster.node(0), rank=0) as me:
+        me.rebuild("world")
+        with me.rejoin_start():
+            eventually(lambda: cluster.version("world") == 2)
+        me.leave()
+        me.leave()
+    with pset.attach(cluster.node(0), role=pset.Role.SPARE) as spare:
+        assert list(spare.rebuild("world", timeout=PATIENCE_S).set) == [spare.id]

@@ -56,7 +56,7 @@ void AnswerChecker::check(ProcessId self, const Question& question, const Answer
                            "process {} rebuilds alone after it was out of touch", self.value);
                  },
                  [&](const CommitCall& call) {
-                   if (ok) check_commit(call.keep, question);
+                   check_commit(call.keep, question, answer.status);
                  },
                  [](const auto&) {},
              },
@@ -142,16 +142,23 @@ void AnswerChecker::check_failed(RequestId request, pset_status said) const {
           static_cast<int>(said));
 }
 
-// At some moment of the call, spares would have been given that value or a greater one. A repeat
-// that could not commit afresh tells only of its first try.
-void AnswerChecker::check_commit(const Keep& keep, const Question& question) const {
+// At some moment of a call that succeeds, spares would have been given that value or a greater one.
+void AnswerChecker::check_commit(const Keep& keep, const Question& question, pset_status said) {
+  const bool is_repeat = commits_in_doubt_.contains({keep.set, keep.value});
+  if (said == PSET_UNKNOWN) commits_in_doubt_.insert({keep.set, keep.value});
+  if (said != PSET_OK && said != PSET_UNDERCUT) return;
   const SetModel::SetVersion& version = truth_.committed(keep.set);
-  require(version.last_commit >= keep.value, "a commit of {} succeeded, but never took effect",
+  require(version.last_commit >= keep.value, "a commit of {} is said to have taken effect, but never did",
           keep.value);
-  const bool refused = version.gone <= truth_.epoch() || version.last_commit > keep.value ||
-                       !truth_.live(question.asker) || truth_.ended() ||
-                       cluster_.was_retired(machine_);
-  if (refused) return;
+  if (said == PSET_UNDERCUT) {
+    const auto values = truth_.values(keep.set.name);
+    const bool lowered = std::any_of(std::ranges::find(values, keep.value), values.end(),
+                                     [&](int64_t value) { return value < keep.value; });
+    const bool refused = version.gone <= truth_.epoch() || version.last_commit > keep.value ||
+                         !truth_.live(question.asker) || truth_.ended() ||
+                         cluster_.was_retired(machine_);
+    return require(is_repeat && lowered && refused, "a commit of {} is falsely called undercut", keep.value);
+  }
   const auto since = truth_.values(keep.set.name).subspan(std::max<size_t>(question.values, 1) - 1);
   require(std::ranges::any_of(since, [&](int64_t value) { return value >= keep.value; }),
           "a commit of {} succeeded, but spares would get an older value", keep.value);

@@ -7,7 +7,7 @@ None stands for no deadline, no value or no rank.
 from .change import ANY_SPARE, Change, Combination, Repair
 from .errors import (
     BadArgument, Conflict, Ended, Error, Evicted, NoQuorum, NotFound, NotYet, OutcomeUnknown,
-    OutOfResources, Superseded, TimedOut, Unreachable,
+    OutOfResources, Superseded, TimedOut, Undercut, Unreachable,
 )
 from .process import Member, Process, Role, State, attach, attach_start, use_family
 from .request import Meeting, Request, Update
@@ -17,7 +17,7 @@ from .worlds import keep, progress, world, world_save
 __all__ = [
     "ANY_SPARE", "BadArgument", "Change", "Combination", "Conflict", "Ended", "Error", "Evicted",
     "Meeting", "Member", "NoQuorum", "NotFound", "NotYet", "OutOfResources", "OutcomeUnknown",
-    "Process", "Repair", "Request", "Role", "Set", "State", "Superseded", "TimedOut",
+    "Process", "Repair", "Request", "Role", "Set", "State", "Superseded", "TimedOut", "Undercut",
     "Unreachable", "Update", "VACANT", "View", "attach", "attach_start", "keep", "progress",
     "use_family", "world", "world_save",
 ]

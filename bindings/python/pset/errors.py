@@ -59,9 +59,13 @@ class OutOfResources(Error):
     """Out of memory, descriptors or threads."""
 
 
+class Undercut(Superseded):
+    """A repeated commit once took effect, but a meeting has agreed on less. Keep both."""
+
+
 _BY_STATUS: dict[int, type[Error]] = dict(enumerate([
     NoQuorum, OutcomeUnknown, Conflict, Superseded, Evicted, Ended, NotFound, NotYet, TimedOut,
-    Unreachable, BadArgument, OutOfResources,
+    Unreachable, BadArgument, OutOfResources, Undercut,
 ], start=2))
 
 

@@ -247,12 +247,14 @@ def _is_success(code: object) -> bool:
 
 def _finish(start: Callable[[], Request[T]]) -> T:
     # A signal's handler may raise at any call, even of __enter__, and the traceback would keep the
-    # request open. So no call comes between the start and the `try`.
+    # request open. So no call comes between the start and the `try`, and none after the result.
     started = start()
     try:
         return started.result()
-    finally:
+    except BaseException:
         started._release()
+        _native.give_back(started._process._pointer, started._outcome.raw)
+        raise
 
 
 def use_family(family: str) -> None:

@@ -102,7 +102,7 @@ std::vector<RankExit> Tasks::serve() {
   for (Task& task : tasks_) {
     const std::vector<pid_t>& left = leftovers[task.rank().session];
     // The daemon holds a stake for a spare that it has seen get a rank, until our next report.
-    const bool is_spare = task.rank().standing == Standing::kSpare;
+    const bool is_spare = task.rank().standing <= Standing::kSpare;
     if (std::exchange(task.is_spare, is_spare) && !is_spare) task.link.ask();
     tie_programs(task);
     await_programs(task, left);

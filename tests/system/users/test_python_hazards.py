@@ -63,6 +63,30 @@ for number, repeat in enumerate([lambda: me.meet(ocean, 9), lambda: me.rebuild("
 print(me.meet(ocean).number == 3)
 """
 
+# The same, but something newer is given first, as to another thread.
+OVERTAKEN_OUTCOME = """
+import pset
+me = pset.attach(rank=0)
+ocean = me.publish(pset.Change().create("ocean", [me.id]))["ocean"]
+result = pset.Request.result
+
+def interrupted(request):
+    pset.Request.result = result
+    request.result()
+    me.publish(pset.Change().create("ice", []))
+    raise KeyboardInterrupt
+
+pset.Request.result = interrupted
+for _ in range(2):
+    try:
+        me.meet(ocean)
+    except KeyboardInterrupt:
+        pass
+    except pset.Conflict:
+        print("Conflict")
+print(me.rebuild("ocean").set.version)
+"""
+
 # Raises at each entry of a function in turn, which is where Python runs signals' handlers.
 GOING_ON = """
 import pset, sys
@@ -146,8 +170,10 @@ def test_an_interrupted_meeting_leaves_no_call_open_and_no_old_version(daemon):
     assert (done.returncode, done.stderr) == (0, "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="libpset gives an outcome once, and the exception drops it")
+def test_a_meeting_that_is_given_back_too_late_is_not_taken_for_the_next(daemon):
+    assert run_script(daemon, OVERTAKEN_OUTCOME).stdout.split() == ["Conflict", "2"]
+
+
 def test_an_interrupted_meetings_outcome_goes_to_the_next_call(daemon):
     assert run_script(daemon, LOST_OUTCOME).stdout.split() == 3 * ["True"]
 

@@ -129,7 +129,7 @@ TEST_F(Sequel, ARepeatedCommitIsMadeAfreshIfAMeetingHasLoweredTheValue) {
   EXPECT_EQ(status(repeat), PSET_OK);
 }
 
-TEST_F(Sequel, ARepeatedCommitThatTookEffectIsNeverSaidToHaveFailed) {
+TEST_F(Sequel, ARepeatedCommitThatTookEffectIsNeitherRefusedNorSaidToHold) {
   commit_untold(10);
   client.learn(entry(meeting(5)));
   client.learn(entry(version(2)));
@@ -137,7 +137,7 @@ TEST_F(Sequel, ARepeatedCommitThatTookEffectIsNeverSaidToHaveFailed) {
   const Submit submit = sent<Submit>().at(0);
   client.receive(now, Refused{submit.request.id, submit.attempt});
   EXPECT_EQ(status(cut_off), PSET_UNKNOWN);
-  EXPECT_EQ(status_at_desk(start(commit(10))), PSET_OK);
+  EXPECT_EQ(status_at_desk(start(commit(10))), PSET_UNDERCUT);
   EXPECT_EQ(status_at_desk(start(commit(10))), PSET_SUPERSEDED);  // this is a new one
 }
 
@@ -166,6 +166,36 @@ TEST_F(Sequel, ARepeatedCommitIsNotToldOfAFormerIdsEviction) {
   const CallId repeat = start(commit(10));
   ASSERT_EQ(status_at_desk(repeat, PSET_EVICTED), PSET_PENDING);
   EXPECT_EQ(status_at_desk(repeat), PSET_SUPERSEDED);
+}
+
+TEST_F(Sequel, ACommitThatWasMadeAfreshCanBeUndercutToo) {
+  commit_untold(10);
+  client.learn(entry(meeting(5)));
+  const News again = entry({.outcomes = {{leave_in_doubt(commit(10))}}, .kept = commit(10).keep});
+  const News lowered = entry(meeting(5, 2));
+  const CallId repeat = start(commit(10));
+  client.learn(again);
+  client.learn(lowered);
+  ASSERT_EQ(status(repeat), PSET_PENDING);
+  EXPECT_EQ(status_at_desk(repeat, PSET_OK), PSET_OK);
+}
+
+TEST_F(Sequel, AnotherThreadsUnsentCommitDoesNotOutliveARejoin) {
+  const CallId first = start(commit(10));
+  const Submit submit = sent<Submit>().at(0);
+  client.receive(now, Refused{submit.request.id, submit.attempt});
+  evict();
+  rejoin();
+  EXPECT_EQ(status_at_desk(start(commit(10))), PSET_SUPERSEDED);
+  EXPECT_EQ(status(first), PSET_NO_QUORUM);
+}
+
+TEST_F(Sequel, ARepeatedEndIsNotToldOfAFormerIdsEviction) {
+  leave_in_doubt(EndCall{});
+  evict();
+  rejoin();
+  ASSERT_EQ(status_at_desk(start(EndCall{}), PSET_EVICTED), PSET_PENDING);
+  EXPECT_EQ(sent<Submit>().at(0).request.author, ProcessId(17));
 }
 
 TEST_F(Sequel, ARejoinIsANewOneOnceTheProcessHasActedUnderItsNewId) {

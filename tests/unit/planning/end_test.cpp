@@ -9,11 +9,11 @@ void meet(Job& job, const std::string& name) {
   job.settle();
 }
 
-int32_t status_after_end(Job& job, Epoch seen) {
+int32_t status_after_end(Job& job, Epoch seen, ProcessId caller = ProcessId(1)) {
   job.elect();
   job.planner->submit({.id = RequestId(1U << 30),
                        .base = job.applied(),
-                       .author = ProcessId(1),
+                       .author = caller,
                        .action = End{.by_program = true},
                        .seen = seen});
   job.settle();
@@ -86,6 +86,41 @@ TEST(EndAfterALoss, IsCleanAfterAMeetingByOffersOnlyIfItsCallerHasSeenThat) {
       ASSERT_EQ(job.view().meetings("all"), 1U);
       EXPECT_EQ(status_after_end(job, seen ? job.view().epoch() : before), seen ? 0 : kResultsLost);
     }
+  }
+}
+
+TEST(EndAfterALoss, IsNotHiddenFromAnOutsiderByALateSparesOffer) {
+  Job job(R"(set = [{name = "all", ranks = "0-2"}])", 4);
+  meet(job, "all");
+  job.arrive(SetName{"all"}, 0, {1, 2, 3});
+  const Epoch before = job.view().epoch();
+  job.kill({3});
+  job.arrive(SetName{"all"}, 0, {4});
+  job.settle();
+  ASSERT_EQ(job.view().meetings("all"), 1U);
+  EXPECT_EQ(status_after_end(job, before, ProcessId()), kResultsLost);
+}
+
+TEST(EndAfterARepair, WaitsForTheNewMembersSupervisor) {
+  for (const bool crossed : {false, true}) {
+    Job job(R"(set = [{name = "all", ranks = "0-2"}])", 4);
+    uint64_t id = 1U << 29;
+    const auto report = [&](Stake stake, Epoch seen) {
+      job.planner->submit({.id = RequestId(++id),
+                           .base = job.applied(),
+                           .node = job.directory.process(ProcessId(4))->node,
+                           .action = Supervision{stake},
+                           .seen = seen});
+      job.settle();
+    };
+    const Epoch before = job.view().epoch();
+    report(Stake::kRanks, before);
+    if (!crossed) report(Stake::kNone, before);
+    job.kill({3});
+    if (crossed) report(Stake::kNone, before);
+    EXPECT_EQ(status_after_end(job), -1);
+    report(Stake::kNone, job.view().epoch());
+    EXPECT_TRUE(job.directory.concluded());
   }
 }
 
