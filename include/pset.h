@@ -36,7 +36,7 @@ typedef enum pset_status {
   PSET_UNREACHABLE = 11, /* the node's daemon does not answer */
   PSET_BAD_ARGUMENT = 12,
   PSET_SYSTEM_ERROR = 13, /* out of memory, descriptors or threads; or commits were lost */
-  PSET_UNDERCUT = 14 /* a repeated commit once took effect, but a meeting has agreed on less */
+  PSET_UNDERCUT = 14      /* a repeated commit once took effect, but a meeting has agreed on less */
 } pset_status;
 
 typedef struct pset_process pset_process; /* one attachment to the job */
@@ -232,8 +232,8 @@ pset_status pset_test(pset_request* request, pset_result* result);
 pset_status pset_finish(pset_request* request, pset_result* result);
 /* Frees a request as if it had timed out. */
 void pset_cancel(pset_request* request);
-/* For a binding whose caller was interrupted: makes the meeting that it has just collected wait to be
- * collected again, as if the call had timed out. Ignores other results, and frees nothing. */
+/* For a binding whose caller was interrupted: makes the meeting that it has just collected wait to
+ * be collected again, as if the call had timed out. Ignores other results, and frees nothing. */
 void pset_give_back(pset_process* process, const pset_result* met);
 
 /* A descriptor to poll for reading, shared by this OS process's attachments to one daemon. It is

@@ -346,6 +346,7 @@ std::vector<ToDesk> Client::flush(Time now) {
       send(Fetch{session_.replica.index().next()});
     }
     keep_promises();
+    send_vigils(now);
     if (Runs absentees = absentees_.look(now, session_.meeting_limit, members_);
         !absentees.empty()) {
       send(make_truancy(std::move(absentees)));

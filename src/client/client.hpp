@@ -119,6 +119,9 @@ class Client {
   [[nodiscard]] static std::optional<Answer> check_against_offer(const OpenCall& open,
                                                                  const std::string& name);
 
+  // client_vigils.cpp
+  void send_vigils(Time now);
+
   // client_calls.cpp
   void begin(OpenCall& open);
   void begin_join(OpenCall& open);
@@ -161,6 +164,7 @@ class Client {
   std::optional<Farewell> farewell_;
   Index hurried_;             // the last entry that it has asked for
   Time held_until_ = kNever;  // asks and publishes, if the last flush kept them back
+  Time vigils_due_;
   bool fetching_ = false;
   bool moved_ = false;     // open calls may have a next step to take
   bool deferred_ = false;  // one of them waits for the client to catch up

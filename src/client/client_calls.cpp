@@ -110,8 +110,8 @@ void Client::begin_join(OpenCall& open) {
   if (options.role != PSET_ROLE_OBSERVER) {
     // A rejoin that took effect after its call gave up is still to be collected. A poll can mean
     // nothing else, since it can't take a process out of the job.
-    const bool collectable = attachment.has_rejoined_untold() &&
-                             (attachment.unaware || open.deadline <= open.started);
+    const bool collectable =
+        attachment.has_rejoined_untold() && (attachment.unaware || open.deadline <= open.started);
     const bool spare = options.role == PSET_ROLE_SPARE || attachment.state != State::kOutside;
     if (!collectable) {
       resume(attachment.joining, Attach{options.label, options.contact, spare, attachment.id,

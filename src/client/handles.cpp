@@ -76,9 +76,9 @@ Result<SetName> checked_set_name(const char* name, uint64_t version) {
 const char* pset_error_message(void) { return pset::last_error.data(); }
 
 const char* pset_status_name(pset_status status) {
-  static constexpr std::array kNames{"ok",           "pending",     "no quorum", "outcome unknown",
-                                     "conflict",     "superseded",  "evicted",   "ended",
-                                     "not found",    "not yet",     "timed out", "unreachable",
+  static constexpr std::array kNames{"ok",           "pending",      "no quorum", "outcome unknown",
+                                     "conflict",     "superseded",   "evicted",   "ended",
+                                     "not found",    "not yet",      "timed out", "unreachable",
                                      "bad argument", "system error", "undercut"};
   static_assert(kNames.size() == PSET_UNDERCUT + 1);
   return static_cast<size_t>(status) < kNames.size() ? kNames[status] : "invalid status";

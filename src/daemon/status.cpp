@@ -21,6 +21,7 @@ void add_agreement(admin::Status& status, NodeStatus node) {
   status.children = node.children;
   status.late = std::move(node.late);
   status.stuck = std::move(node.stuck);
+  status.standstill = std::erase_if(status.stuck, std::mem_fn(&StuckMeeting::is_standstill)) != 0;
   status.answering = node.answering;
   status.standing = node.standing;
   status.readable = node.readable;
@@ -92,7 +93,8 @@ std::vector<admin::Seat> list_seats(const Roster& roster, const Directory& direc
 void add_node_status(admin::Status& status, const Node& node, Time now, bool with_roster) {
   add_agreement(status, node.status(now));
   add_directory(status, node.directory());
-  status.hindrance = hindrance_of(node.directory(), status.stuck);
+  status.deserted = status.standstill && !has_members(node.directory().view());
+  status.hindrance = hindrance_of(node.directory(), status.stuck, status.deserted);
   status.settings = node.settings();
   status.roster_size = node.roster().voters().count();
   status.seats = node.roster().seats();

@@ -187,7 +187,9 @@ bool SupervisorServer::submit(Time now, Supervision summary) {
   const Spell spell = node_.spell();
   if (spell == Spell() || (submission_ && submission_->spell == spell)) return false;
   const bool died = summary.died;
-  Request request{.base = node_.applied(), .action = std::move(summary), .seen = node_.directory().view().epoch()};
+  Request request{.base = node_.applied(),
+                  .action = std::move(summary),
+                  .seen = node_.directory().view().epoch()};
   if (!node_.can_submit(request)) return false;
   request.id = RequestId(random_id());
   submission_ = {request.id, spell, died};

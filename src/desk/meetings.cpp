@@ -7,7 +7,7 @@ namespace pset {
 
 void DeskMeetings::arrive(Time now, const Arrival& arrival, const std::set<ProcessId>& locals) {
   if (length(arrival.processes) > locals.size()) return;
-  if (is_truancy(arrival)) return pass_on_truancy(now, arrival.processes, locals);
+  if (is_truancy(arrival) || is_vigil(arrival)) return pass_on(now, arrival, locals);
   if (!is_offer(arrival) && !is_open(arrival)) return;
   for (const uint32_t id : expand(arrival.processes)) {
     const ProcessId process(id);
@@ -21,13 +21,12 @@ void DeskMeetings::arrive(Time now, const Arrival& arrival, const std::set<Proce
   }
 }
 
-void DeskMeetings::pass_on_truancy(Time now, const Runs& processes,
-                                   const std::set<ProcessId>& locals) {
-  Runs own;
-  for_each_number(processes, [&](uint32_t id) {
-    if (locals.contains(ProcessId(id))) append(own, id);
+void DeskMeetings::pass_on(Time now, Arrival word, const std::set<ProcessId>& locals) {
+  for_each_number(std::exchange(word.processes, {}), [&](uint32_t id) {
+    if (locals.contains(ProcessId(id)) && !node_.directory().processes().is_spare(ProcessId(id)))
+      append(word.processes, id);
   });
-  if (!own.empty() && node_.in_touch(now)) node_.arrive(now, make_truancy(std::move(own)));
+  if (!word.processes.empty() && node_.in_touch(now)) node_.arrive(now, std::move(word));
 }
 
 void DeskMeetings::renew(Time now, const SetName& set) {

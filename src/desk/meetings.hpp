@@ -27,7 +27,8 @@ class DeskMeetings {
   [[nodiscard]] std::vector<StuckMeeting> stuck();
 
  private:
-  void pass_on_truancy(Time now, const Runs& processes, const std::set<ProcessId>& locals);
+  // For what clients repeat by themselves.
+  void pass_on(Time now, Arrival word, const std::set<ProcessId>& locals);
   void send_offers(Time now, const std::set<ProcessId>& locals);
   void send_renewal(Time now, const SetName& set);
   [[nodiscard]] bool is_open(const Arrival& arrival) const;

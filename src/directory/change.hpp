@@ -73,7 +73,7 @@ struct Met {
   uint64_t meeting = 0;
   int64_t value = PSET_NO_VALUE;     // the least given, or else Directory::kept_value()
   std::optional<int64_t> committed;  // Directory::committed_value()
-  bool offered = false;  // a member came by a standing offer, and so may not know of it
+  bool offered = false;              // a member came by a standing offer, and so may not know of it
   PSET_FIELDS(set, meeting, value, committed, offered)
 };
 

@@ -40,7 +40,7 @@ struct StatusChange {
   std::optional<End> conclusion;
   std::optional<EndCaller> caller;  // of an end that lacks results, unless exits with 0 follow
   Runs finished;                    // as in Supervision
-  Bitmap staked;  // nodes without a stake, on which a spare gets a rank
+  Bitmap staked;                    // nodes without a stake, on which a spare gets a rank
   PSET_FIELDS(stake, loss, exits, provisional, conclusion, caller, finished, staked)
 };
 
@@ -76,7 +76,8 @@ class JobStatus {
   Epoch last_enlistment_;
 
  public:
-  PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_, caller_, supervised_, last_enlistment_)
+  PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_, caller_, supervised_,
+                  last_enlistment_)
 };
 
 }  // namespace pset

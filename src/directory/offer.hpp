@@ -24,4 +24,16 @@ namespace pset {
 
 [[nodiscard]] inline bool is_truancy(const Arrival& arrival) { return arrival.set.name.empty(); }
 
+// The word that some processes wait for a version that only other processes can bring: they sleep
+// in pset_wait as members of this one, which has a vacancy, or they rebuild on it and it has no
+// member. It travels as an Arrival for no meeting, this often for as long as it is true.
+constexpr Duration kVigilInterval = std::chrono::seconds(1);
+[[nodiscard]] inline Arrival make_vigil(SetName set, Runs processes) {
+  return {.set = std::move(set), .processes = std::move(processes)};
+}
+
+[[nodiscard]] inline bool is_vigil(const Arrival& arrival) {
+  return arrival.set.version != Version() && arrival.meeting == 0;
+}
+
 }  // namespace pset

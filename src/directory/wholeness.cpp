@@ -151,7 +151,15 @@ std::optional<End> loss_of_a_program(const Directory& directory) {
   return std::nullopt;
 }
 
-Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeeting>& stuck) {
+bool has_members(const View& view) {
+  bool any = false;
+  view.for_each(
+      [&](const SetPointer& set) { any |= set->members.size() != set->members.vacancies(); });
+  return any;
+}
+
+Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeeting>& stuck,
+                       bool deserted) {
   const View& view = directory.view();
   bool vacancy = std::ranges::any_of(stuck, [&](const StuckMeeting& meeting) {
     const SetPointer set = view.find(meeting.set.name);
@@ -167,7 +175,7 @@ Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeetin
     (set->members.size() == 0 ? emptied : vacancy) = true;
   });
   if (vacancy) return Hindrance::kVacancy;
-  const bool only_spares = directory.live_count() == directory.spare_count();
+  const bool only_spares = deserted || directory.live_count() == directory.spare_count();
   if (!only_spares || !unformed_sets(directory).empty()) return Hindrance::kNone;
   if (!had_members) {
     return deleted != 0 ? hindrance_after_deletions(directory) : Hindrance::kNone;

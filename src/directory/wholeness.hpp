@@ -36,8 +36,10 @@ enum class Hindrance : uint8_t {
   kFinished     // no member is left, since all have left
 };
 // Why the job can't go on by itself. A set that has shrunk to nothing does not stop the others.
+// It is `deserted` if no set has a member, and those who were taken out only wait as spares do.
 [[nodiscard]] Hindrance hindrance_of(const Directory& directory,
-                                     const std::vector<StuckMeeting>& stuck);
+                                     const std::vector<StuckMeeting>& stuck, bool deserted = false);
+[[nodiscard]] bool has_members(const View& view);
 
 // The sets all of whose members were at a meeting on `name`: itself, and those that it follows.
 [[nodiscard]] std::set<std::string> sets_within(const std::string& name, const View& view);

@@ -179,6 +179,8 @@ struct Status {
   std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
   Index last_read;                         // by that spare, if this daemon saw it die; otherwise 0
   bool stays_for_ranks = false;            // it would exit, but launched ranks need it
+  bool standstill = false;                 // see planning/vigils.hpp
+  bool deserted = false;                   // there is one, and no set has a member
 
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
@@ -186,7 +188,7 @@ struct Status {
               held, drained, ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
               since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
               input, stays_for_ranks, ending, supervised, slots_before, in_memory, world,
-              checkpoint, on_disk, keeper)
+              checkpoint, on_disk, keeper, standstill, deserted)
 };
 
 struct Failure {

@@ -220,6 +220,14 @@ IdSet Meetings::all_arrived() const {
   return all;
 }
 
+IdSet Meetings::arrived_in_vain() const {
+  IdSet all;
+  for (const auto& [name, open] : open_) {
+    if (open.set->members.vacancies() != 0 && !is_offered(open)) all.merge(open.arrived);
+  }
+  return all;
+}
+
 // Also sets the time at which to look again.
 std::vector<ProcessId> Meetings::find_absent(Open& open, const IdSet& waiting, Time now) {
   open.due = now + limit_;

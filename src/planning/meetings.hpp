@@ -43,6 +43,8 @@ class Meetings {
   // Closes the meetings to which everyone has come.
   [[nodiscard]] std::vector<Met> take_complete(Time now);
   [[nodiscard]] std::vector<StuckMeeting> stuck(Time now);
+  // At the meetings of versions that have a vacancy.
+  [[nodiscard]] IdSet arrived_in_vain() const;
 
   // No meeting is overdue before this.
   [[nodiscard]] Time deadline() const {

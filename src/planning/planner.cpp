@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/offer.hpp"
 #include "directory/wholeness.hpp"
 #include "planning/draft.hpp"
 #include "planning/drain.hpp"
@@ -153,6 +154,7 @@ void Planner::submit(Request request) {
 }
 
 void Planner::arrive(const Arrival& arrival, Time now) {
+  if (is_vigil(arrival)) return state_->vigils.note(arrival, view(), now);
   state_->meetings.arrive(arrival, state_->ahead.view(), now);
 }
 
@@ -196,6 +198,13 @@ bool Planner::has_bulk() const { return state_->has_bulk(); }
 
 size_t Planner::waiting_changes() const { return state_->inbox.size(Urgency::kChange); }
 
-std::vector<StuckMeeting> Planner::stuck_meetings(Time now) { return state_->meetings.stuck(now); }
+std::vector<StuckMeeting> Planner::stuck_meetings(Time now) {
+  std::vector<StuckMeeting> stuck = state_->meetings.stuck(now);
+  IdSet waiting = state_->vigils.waiting(view(), now);
+  if (waiting.empty()) return stuck;
+  waiting.merge(state_->meetings.arrived_in_vain());
+  if (are_all_workers(waiting, state_->ahead)) stuck.emplace_back();
+  return stuck;
+}
 
 }  // namespace pset

@@ -8,6 +8,7 @@
 #include "planning/inbox.hpp"
 #include "planning/meetings.hpp"
 #include "planning/startup.hpp"
+#include "planning/vigils.hpp"
 
 namespace pset {
 
@@ -30,6 +31,7 @@ struct PlannerState {
   Startup startup;
   Inbox inbox;
   Meetings meetings;
+  Vigils vigils;
   std::map<ProcessId, Cause> deaths;
   std::map<SetName, ProcessId> renewals;  // with the first who asked
   Time began;

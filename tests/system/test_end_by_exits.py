@@ -89,15 +89,36 @@ def test_a_finished_ranks_vacancy_ends_no_job_whose_members_work(job, command):
 
 @pytest.mark.parametrize("call", [
     "me.rebuild('world', newer_than=1)", "me.rebuild('world', newer_than=50)",
-    pytest.param("while True: me.wait()", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="no daemon can tell pset_wait from work"))],
-    ids=["next", "far", "wait"])
+    "while True: me.wait()"], ids=["next", "far", "wait"])
 def test_a_worker_that_waits_for_a_finished_rank_is_a_stall(job, call):
     job.up(TWO)
     job.task("PSET_RANK=1", f"me = pset.attach(); me.rebuild('world'); mark('met')\n{call}")
     job.task("PSET_RANK=0", "me = pset.attach(); me.rebuild('world'); until('met')")
     job.until("met")
     assert job.start("wait", "--stall", "1s", "--timeout", "20s").wait(PATIENCE_S) == 75
+
+
+def test_a_wait_beside_a_worker_is_no_stall(job):
+    job.up(TWO.replace("0-1", "0-2"))
+    meet = "me = pset.attach(); me.rebuild('world')\n"
+    job.task("PSET_RANK=1", meet + "while me.wait().view['world'].vacancies < 2: pass")
+    job.task("PSET_RANK=2", meet + "until('go')")
+    assert job.task("PSET_RANK=0", meet).wait(PATIENCE_S) == 0
+    waiter = job.start("wait", "--stall", "3s")
+    stays(waiter, 7)
+    job.mark("go")
+    assert waiter.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("last", ["me.leave()", "pass"], ids=["leave", "exit"])
+def test_one_who_was_taken_out_and_only_waits_keeps_no_job_open(job, last):
+    job.up(TWO)
+    meet = "me = pset.attach(); world = me.rebuild('world').set\n"
+    job.task("PSET_RANK=1", meet + "until('out'); me.latest(); me.rebuild('world')", 1)
+    job.task("PSET_RANK=0",
+             meet + f"me.publish(pset.Change().remove(world, [2])); mark('out'); {last}")
+    job.until("out")
+    assert job.start("wait", "--stall", "1s").wait(PATIENCE_S) == 0
 
 
 def test_a_wrappers_last_step_is_no_stall(job):

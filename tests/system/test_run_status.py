@@ -184,7 +184,6 @@ me.leave()"""
     assert "only idle spares" in done.stdout + done.stderr
 
 
-@pytest.mark.xfail(reason="nothing tells its wait from work", raises=subprocess.TimeoutExpired)
 def test_a_job_ends_with_only_a_process_left_that_was_taken_out(make_cluster):
     cluster = make_cluster()
     layout = cluster.layout('[[set]]\nname = "ocean"\nranks = "0-1"\n')

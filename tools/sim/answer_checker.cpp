@@ -55,9 +55,7 @@ void AnswerChecker::check(ProcessId self, const Question& question, const Answer
                    require(!ok || answer.set->id != question.left_alone,
                            "process {} rebuilds alone after it was out of touch", self.value);
                  },
-                 [&](const CommitCall& call) {
-                   check_commit(call.keep, question, answer.status);
-                 },
+                 [&](const CommitCall& call) { check_commit(call.keep, question, answer.status); },
                  [](const auto&) {},
              },
              question.call);
@@ -148,8 +146,8 @@ void AnswerChecker::check_commit(const Keep& keep, const Question& question, pse
   if (said == PSET_UNKNOWN) commits_in_doubt_.insert({keep.set, keep.value});
   if (said != PSET_OK && said != PSET_UNDERCUT) return;
   const SetModel::SetVersion& version = truth_.committed(keep.set);
-  require(version.last_commit >= keep.value, "a commit of {} is said to have taken effect, but never did",
-          keep.value);
+  require(version.last_commit >= keep.value,
+          "a commit of {} is said to have taken effect, but never did", keep.value);
   if (said == PSET_UNDERCUT) {
     const auto values = truth_.values(keep.set.name);
     const bool lowered = std::any_of(std::ranges::find(values, keep.value), values.end(),
@@ -157,7 +155,8 @@ void AnswerChecker::check_commit(const Keep& keep, const Question& question, pse
     const bool refused = version.gone <= truth_.epoch() || version.last_commit > keep.value ||
                          !truth_.live(question.asker) || truth_.ended() ||
                          cluster_.was_retired(machine_);
-    return require(is_repeat && lowered && refused, "a commit of {} is falsely called undercut", keep.value);
+    return require(is_repeat && lowered && refused, "a commit of {} is falsely called undercut",
+                   keep.value);
   }
   const auto since = truth_.values(keep.set.name).subspan(std::max<size_t>(question.values, 1) - 1);
   require(std::ranges::any_of(since, [&](int64_t value) { return value >= keep.value; }),

@@ -52,7 +52,7 @@ std::string obstacle(const Result<Daemon>& daemon, bool starting) {
   const admin::Status& status = daemon->status;
   if (!status.in_touch) return "there was no quorum";
   if (status.ending || status.ended || (starting && status.epoch == Epoch())) return "";
-  if (status.live <= status.spares) return kNoWorker;
+  if (status.live <= status.spares || status.deserted) return kNoWorker;
   for (const StuckMeeting& stuck : status.stuck) {
     if (has_vacancy(*daemon, stuck.set)) {
       return fmt::format("{} had a vacant rank and no spare for it", to_text(stuck.set));

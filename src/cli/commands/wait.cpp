@@ -67,7 +67,7 @@ Stall stall_in(const admin::Status& status) {
   if (!status.in_touch && (status.self || status.disk_error.empty()))
     return {.what = "has had no quorum", .doubt = status.self ? Duration() : time_to_find_a_hang};
   // With no member left, a supervisor that answers waits only for results to be written.
-  const bool writing = !(status.supervised - status.late).empty();
+  const bool writing = !status.deserted && !(status.supervised - status.late).empty();
   if (status.ending || (writing && status.hindrance != Hindrance::kVacancy)) return {};
   switch (status.hindrance) {
     case Hindrance::kVacancy:

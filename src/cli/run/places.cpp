@@ -45,6 +45,11 @@ void Places::close(Directory directory, const std::vector<RankExit>& exits,
   for (const RankExit& exit : exits) note_exit(exit);
 }
 
+void Places::note_standstill() {
+  standstill_ = true;
+  deserted_ = !has_members(directory_.view());
+}
+
 void Places::note_exit(const RankExit& exit) {
   const size_t number = exits_.size();
   exits_.push_back(exit);
@@ -168,7 +173,7 @@ bool Places::is_member(ProcessId process) const {
 }
 
 bool Places::is_working(ProcessId process) const {
-  return is_member(process) && exit_of(process) == nullptr && !is_finished(process);
+  return !deserted_ && is_member(process) && exit_of(process) == nullptr && !is_finished(process);
 }
 
 bool Places::any_process(const std::function<bool(ProcessId)>& test) const {
@@ -209,7 +214,7 @@ bool Places::are_all_workers_blocked(const std::vector<StuckMeeting>& stuck) con
 }
 
 bool Places::can_go_on(const std::vector<StuckMeeting>& stuck, const Bitmap& nodes) const {
-  bool is_blocked = false;
+  bool is_blocked = standstill_ && has_workers();
   for (const StuckMeeting& meeting : stuck) {
     const SetPointer set = directory_.view().find(meeting.set.name);
     if (!set || set->members.vacancies() == 0) continue;

@@ -16,6 +16,8 @@ class Places {
   void note(const Event& event, const Replay& replay);
   // Then what the log lacks: further exits, and the ranks whose tasks run, and not as spares.
   void close(Directory directory, const std::vector<RankExit>& exits, std::set<uint32_t> busy);
+  // See planning/vigils.hpp.
+  void note_standstill();
 
   // 0 if nobody works, every rank that can't shrink is finished, and so is some rank at all.
   // Otherwise the first failure, or 1.
@@ -68,6 +70,8 @@ class Places {
   std::map<ProcessId, ProcessId> successors_;
   std::set<ProcessId> unmet_;  // enlisted, and not known to have been at a meeting
   std::map<std::string, Version> last_met_;
+  bool standstill_ = false;
+  bool deserted_ = false;  // as in hindrance_of()
   Sets present_;
   Sets deleted_;  // the layout's, as they were then
 };

@@ -53,6 +53,7 @@ ExitVerdict judge(Replay& replay, const admin::Status& status, const Layout& lay
   });
   const Directory& directory = replay.directory();
   places.close(directory, exits, other_than_spares(directory, running));
+  if (status.standstill && status.epoch == directory.view().epoch()) places.note_standstill();
   const Bitmap reporting =
       directory.job_status().awaited() & (replay.roster().voters() - status.late);
   Bitmap writing;

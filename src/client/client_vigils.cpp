@@ -1,0 +1,35 @@
+// The client's part in finding a job at a standstill: see make_vigil().
+#include "client/client.hpp"
+#include "directory/offer.hpp"
+
+namespace pset {
+
+void Client::send_vigils(Time now) {
+  if (now < vigils_due_ || session_.behind()) return;
+  vigils_due_ = now + kVigilInterval / 10;
+  const View& view = session_.replica.view();
+  std::map<SetName, Runs> vigils;
+  for (const auto& [id, open] : calls_) {
+    const Attachment& attachment = *open.attachment;
+    // A brief wait may be a look between two steps of work.
+    if (attachment.state != Attachment::State::kIn || now >= open.deadline ||
+        now < open.started + kVigilInterval / 2) {
+      continue;
+    }
+    vigils_due_ = now + kVigilInterval;
+    if (const auto* rebuild = std::get_if<RebuildCall>(&open.call)) {
+      const SetPointer set = view.find(rebuild->name);
+      if (set && set->members.size() == set->members.vacancies())
+        append(vigils[set->id], attachment.id.value);
+    } else if (std::holds_alternative<WaitCall>(open.call) &&
+               attachment.marks.next() > view.epoch()) {
+      view.for_each([&](const SetPointer& set) {
+        if (set->members.vacancies() != 0 && set->members.rank_of(attachment.id))
+          append(vigils[set->id], attachment.id.value);
+      });
+    }
+  }
+  for (auto& [set, processes] : vigils) send(make_vigil(set, std::move(processes)));
+}
+
+}  // namespace pset

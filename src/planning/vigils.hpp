@@ -1,0 +1,27 @@
+// Who has lately said that it waits in vain: see make_vigil(). If all but the spares do, or are at
+// meetings that can't hold, the job is at a standstill.
+#pragma once
+
+#include "directory/directory.hpp"
+#include "directory/id_set.hpp"
+
+namespace pset {
+
+class Vigils {
+ public:
+  void note(const Arrival& vigil, const View& view, Time now);
+  [[nodiscard]] IdSet waiting(const View& view, Time now);
+
+ private:
+  void forget_old(const View& view, Time now);
+
+  IdSet newer_;
+  IdSet older_;
+  Time turned_at_;
+  Epoch epoch_;
+};
+
+// Whether those are all of the live processes, spares aside.
+[[nodiscard]] bool are_all_workers(const IdSet& processes, const Directory& directory);
+
+}  // namespace pset
