@@ -81,6 +81,9 @@ class Launcher {
     }
     if (!crew_.doubt().empty()) supervision_.note_loss({kResultsLost, std::string(crew_.doubt())});
     leave(*quit_);
+    // The signal that pset run sends at the job's end may come before our news of that end.
+    supervision_.serve(current_time());
+    if (quit_->job_over || supervision_.notice().ended) crew_.spare_detached();
     await_leavers();
     return *quit_;
   }
@@ -199,10 +202,7 @@ class Launcher {
             [&](Linger) { membership_->linger(); },
             [&](const EndJob& job) { membership_->end_job(job.end); },
             [&](const Say& say) { output_.say(say.text); },
-            [&](Quit quit) {
-              if (quit.job_over) crew_.spare_detached();
-              quit_ = quit;
-            },
+            [&](Quit quit) { quit_ = quit; },
         },
         effect);
   }

@@ -156,6 +156,7 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent) {
     rank.warnings.owe_again(report.kind == Report::Kind::kCallsInit ? sender : 0);
   }
   if (introduces || adds) rank.is_over = false;
+  if (introduces || report.kind == Report::Kind::kLoadsMpi) has_seen_program_ = true;
   if (report.kind == Report::Kind::kDropsLibrary) lacks_library_ = true;
   if (report.kind == Report::Kind::kAborts) rank.aborted = sent;
   rank.program.hear(sender, report, sent);

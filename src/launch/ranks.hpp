@@ -136,7 +136,8 @@ class Ranks {
   bool stopped_ = false;
   bool killing_ = false;
   bool dismissed_ = false;
-  bool has_advised_ = false;    // to give --trust-wrapper
+  bool has_advised_ = false;  // to give --trust-wrapper
+  bool has_seen_program_ = false;
   bool lacks_library_ = false;  // some script has run without the preloaded one
   std::string_view doubt_;
   std::string last_error_;  // with which a rank could not start

@@ -16,6 +16,9 @@ constexpr std::string_view kMayBeTolerated =
 constexpr std::string_view kUnseenCommand =
     "no rank called MPI_Init, and nothing shows what ran without LD_PRELOAD or behind a static "
     "wrapper; if the wrapper passes on its status, give --trust-wrapper";
+constexpr std::string_view kNeverStarted =
+    "no rank started the program that --wrapped names; if the wrapper is to judge that, give "
+    "--trust-wrapper";
 constexpr std::string_view kDetached =
     "no rank has called MPI_Init, so what has detached may be the program; to leave it alone, give "
     "--trust-wrapper";
@@ -78,6 +81,8 @@ void Ranks::explain(const Verdict& verdict) {
     doubt_ = kUnseenExit;
   } else if (lacks_library_ && is_without_mpi() && !plan_.trust_wrapper) {
     doubt_ = kUnseenCommand;
+  } else if (plan_.is_wrapped && !has_seen_program_ && is_without_mpi() && !plan_.trust_wrapper) {
+    doubt_ = kNeverStarted;
   }
   // In place, a rank that has finished does not run again.
   if (!doubt_.empty()) plan_.in_place ? output_.note_loss(doubt_) : output_.say(doubt_);

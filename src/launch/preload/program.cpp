@@ -82,7 +82,7 @@ void note_exit(int status) {
   // A rank's first process leads a group. It dates its failure, which a launcher may hear of late.
   if (known_as == ::getpid() || ((status & 0xff) != 0 && ::getpgrp() == ::getpid()))
     tell(Report::Kind::kExits, W_EXITCODE(status & 0xff, 0));
-  tell_if_exec_failed(status);
+  tell_if_never_started(status);
 }
 
 [[gnu::constructor]] void begin() {

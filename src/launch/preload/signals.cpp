@@ -1,11 +1,14 @@
 // Tells the launcher whose handler a warning has. /proc only shows that there is one, and a warning
 // that goes to a library's is lost, or kills the process.
+#include <sys/auxv.h>
 #include <sys/signalfd.h>
 
 #include <utility>
 
 #include "callers.hpp"
 #include "launcher.hpp"
+#include "stops.hpp"
+#include "suspects.hpp"
 
 namespace pset::mend {
 namespace {
@@ -35,6 +38,16 @@ sighandler_t handler_of(int number) {
   return action.sa_handler;
 }
 
+// What also handles SIGILL only tidies up and dies, as gfortran's and a shell's trap on EXIT do.
+// But a program may have one function for all signals. Of the warnings, gfortran takes only one.
+bool only_tidies_up(int warning, sighandler_t handler) {
+  if (handler != handler_of(SIGILL)) return false;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const char* const executable = library_of(reinterpret_cast<void*>(::getauxval(AT_ENTRY)));
+  return is_shell() || warning == SIGXCPU ||
+         library_of(reinterpret_cast<void*>(handler)) != executable;
+}
+
 // Before it is set, or the launcher could find a library's in /proc and take it for the program's.
 void note_handler(int number, sighandler_t handler) {
   if (!launch::is_warning(number)) return;
@@ -49,8 +62,7 @@ void note_handler(int number, sighandler_t handler) {
       (is_mpis && last.kind == Report::Kind::kOwnHandler)) {
     return;
   }
-  // What also handles SIGILL only tidies up and dies, as gfortran's and bash's trap on EXIT do.
-  const bool is_own = !is_mpis && handler != handler_of(SIGILL);
+  const bool is_own = !is_mpis && !only_tidies_up(number, handler);
   tell_of(number, is_own ? Report::Kind::kOwnHandler : Report::Kind::kLibraryHandler);
 }
 
@@ -63,23 +75,39 @@ const sigset_t* awaited(const sigset_t* signals) {
   return signals;
 }
 
+sighandler_t set_handler(decltype(&::signal) next, int number, sighandler_t handler) {
+  note_handler(number, handler);
+  if (!is_tasks_stop(number)) return next(number, handler);
+  struct sigaction old {};
+  struct sigaction action {};
+  set_stop_action(next_sigaction(), nullptr, &old);
+  if (next(number, handler) == SIG_ERR) return SIG_ERR;
+  next_sigaction()(number, nullptr, &action);
+  set_stop_action(next_sigaction(), &action, nullptr);
+  return old.sa_handler;
+}
+
+int taken(int signal) {
+  tell_if_stopped(signal);
+  return signal;
+}
+
 }  // namespace
 
 PSET_EXPORTED int sigaction(int number, const struct sigaction* action,
                             struct sigaction* old) noexcept {
   if (action != nullptr) note_handler(number, action->sa_handler);
+  if (is_tasks_stop(number)) return set_stop_action(next_sigaction(), action, old);
   return next_sigaction()(number, action, old);
 }
 
 PSET_EXPORTED sighandler_t signal(int number, sighandler_t handler) noexcept {
-  note_handler(number, handler);
-  return next_signal()(number, handler);
+  return set_handler(next_signal(), number, handler);
 }
 
 // What signal() is in strict C. NOLINTNEXTLINE(bugprone-reserved-identifier)
 PSET_EXPORTED sighandler_t __sysv_signal(int number, sighandler_t handler) noexcept {
-  note_handler(number, handler);
-  return next_sysv_signal()(number, handler);
+  return set_handler(next_sysv_signal(), number, handler);
 }
 
 PSET_EXPORTED int signalfd(int file, const sigset_t* signals, int flags) noexcept {
@@ -87,15 +115,17 @@ PSET_EXPORTED int signalfd(int file, const sigset_t* signals, int flags) noexcep
 }
 
 PSET_EXPORTED int sigwait(const sigset_t* signals, int* number) {
-  return next_sigwait()(awaited(signals), number);
+  const int error = next_sigwait()(awaited(signals), number);
+  if (error == 0) taken(*number);
+  return error;
 }
 
 PSET_EXPORTED int sigwaitinfo(const sigset_t* signals, siginfo_t* info) {
-  return next_sigwaitinfo()(awaited(signals), info);
+  return taken(next_sigwaitinfo()(awaited(signals), info));
 }
 
 PSET_EXPORTED int sigtimedwait(const sigset_t* signals, siginfo_t* info, const timespec* limit) {
-  return next_sigtimedwait()(awaited(signals), info, limit);
+  return taken(next_sigtimedwait()(awaited(signals), info, limit));
 }
 
 }  // namespace pset::mend

@@ -1,6 +1,7 @@
 #include "suspects.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -15,10 +16,13 @@ namespace pset::mend {
 namespace {
 
 PSET_NEXT(write);
+PSET_NEXT(strerror);
 PSET_NEXT(setenv);  // Bash has one of its own, which does not work before its main()
 
 bool is_wrapper = false;  // this process, and it is a shell
+pid_t wrapper = 0;        // and not a child that it has forked
 pid_t failed_to_exec = 0;
+pid_t complained = 0;  // of a file
 
 bool is_shell(std::string_view name) {
   constexpr std::array<std::string_view, 8> kShells{"sh",  "bash", "dash", "ash",
@@ -59,6 +63,7 @@ bool is_word_of_parent(std::string_view command) {
   if (mark != nullptr && std::strcmp(mark, rank) == 0) return;
   is_wrapper = count < 3 || words[1] != std::string_view("-c") || ::getpgrp() == ::getpid() ||
                has_shell_for_parent() || is_word_of_parent(words[2]);
+  wrapper = ::getpid();
   if (!is_wrapper) next_setenv()(kProbeMark, rank, 1);
 }
 
@@ -75,7 +80,36 @@ bool is_or_may_start_mpi(std::string_view image) {
 
 bool never_ran(int status) { return status == 126 || status == 127; }
 
+// A script that sends a complaint nowhere has expected it.
+bool is_heard() {
+  struct stat errors {};
+  struct stat nowhere {};
+  return ::fstat(STDERR_FILENO, &errors) != 0 || ::stat("/dev/null", &nowhere) != 0 ||
+         errors.st_rdev != nowhere.st_rdev;
+}
+
+// Some shells start no process for a command that they can't run, so their words are the only sign.
+// 0 for other words.
+int status_in(std::string_view complaint) {
+  const auto has = [&](std::string_view words) { return complaint.find(words) != complaint.npos; };
+  static bool is_of_hash = false;  // that builtin only asks, as do the next two
+  if (std::exchange(is_of_hash, complaint.ends_with(" hash: ")) || has(" type: ") ||
+      has(" whence: "))
+    return 0;
+  if (complaint.ends_with(": not found") || complaint.ends_with(": Command not found.\n") ||
+      (has(": not found") && (has("]: ") || has(": line "))))
+    return 127;
+  if (has(": cannot execute [")) return 126;
+  const bool is_of_redirection =
+      has(": cannot create [") || has(": cannot open [") ||
+      (!complaint.ends_with('\n') &&
+       (complaint.starts_with("cannot create ") || complaint.starts_with("cannot open ")));
+  return is_of_redirection && is_heard() ? 1 : 0;
+}
+
 }  // namespace
+
+bool is_shell() { return is_shell(program_invocation_short_name); }
 
 bool may_lead_to_mpi(const char* command) {
   return launch::examine_command(command, is_or_may_start_mpi);
@@ -85,9 +119,12 @@ void note_failed_exec() {
   if (is_wrapper) failed_to_exec = ::getpid();
 }
 
-void tell_if_exec_failed(int status) {
-  if (failed_to_exec == ::getpid() && never_ran(status))
+void tell_if_never_started(int status) {
+  if (failed_to_exec == ::getpid() && never_ran(status)) {
     tell(Report::Kind::kFileIsMissing, W_EXITCODE(status, 0), ::getppid());
+  } else if (complained == ::getpid() && status == 1) {
+    tell(Report::Kind::kSuspectEnded, W_EXITCODE(status, 0), ::getppid());
+  }
 }
 
 void tell_if_missing(int wait_status) {
@@ -95,13 +132,17 @@ void tell_if_missing(int wait_status) {
     tell(Report::Kind::kSuspectEnded, wait_status);
 }
 
-// Dash starts no process for a command that is not on $PATH, so its complaint is the only sign.
+// Other shells fork first, and the child complains, as of `./model >no/such/folder/log`.
+PSET_EXPORTED char* strerror(int error) noexcept {
+  if (is_wrapper && wrapper != ::getpid() && error != EPIPE && error != ESRCH && is_heard())
+    complained = ::getpid();
+  return next_strerror()(error);
+}
+
 PSET_EXPORTED ssize_t write(int target, const void* bytes, size_t size) {
-  static bool is_of_hash = false;  // that builtin only asks
   if (is_wrapper && target == STDERR_FILENO) {
-    const std::string_view text(static_cast<const char*>(bytes), size);
-    if (!std::exchange(is_of_hash, text.ends_with(" hash: ")) && text.ends_with(": not found"))
-      tell_if_missing(W_EXITCODE(127, 0));
+    if (const int status = status_in({static_cast<const char*>(bytes), size}))
+      tell(Report::Kind::kSuspectEnded, W_EXITCODE(status, 0));
   }
   return next_write()(target, bytes, size);
 }

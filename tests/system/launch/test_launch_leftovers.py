@@ -81,6 +81,25 @@ def test_what_has_detached_is_left_alone_after_a_clean_end(start, model, program
     eventually((world.cluster.folder / "copied").exists, 20)
 
 
+def test_what_has_detached_is_left_alone_though_a_signal_comes_with_the_end(make_cluster):
+    cluster = make_cluster().up(2, '[[set]]\nname = "all"\nranks = "0-1"\n', "--node-timeout=30s",
+                                "--process-timeout=60s")
+    script = """[ $PSET_WORLD_RANK = 0 ] || exec sleep 600
+                setsid timeout 60 sh -c 'until [ -e go ]; do sleep 0.05; done; touch copied' &"""
+    launchers = [cluster.start([BIN / "pset", "launch", "--dir", cluster.node(node), "--slots=1",
+                                "--trust-wrapper", "sh", "-c", script], cwd=cluster.folder,
+                               stdin=subprocess.DEVNULL) for node in range(2)]
+    eventually(lambda: [one["ranks"] for one in cluster.status()["stuck"]] == ["1"])
+    launchers[0].send_signal(signal.SIGSTOP)
+    launchers[0].terminate()
+    cluster.json("end", "--status=7")
+    launchers[1].wait(PATIENCE_S)
+    launchers[0].send_signal(signal.SIGCONT)
+    launchers[0].wait(PATIENCE_S)
+    (cluster.folder / "go").touch()
+    eventually((cluster.folder / "copied").exists, 20)
+
+
 def test_what_has_detached_cannot_hold_the_launcher_by_printing(start):
     world = start("setsid timeout 60 sh -c 'while echo; do :; done' &", "--trust-wrapper")
     assert world.run.wait(30) == 0

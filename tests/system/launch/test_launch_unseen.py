@@ -8,7 +8,7 @@ import sys
 import pytest
 from harness import eventually, is_running, stat_fields
 from task_job import without_pidfds
-from test_launch_program import WHOLE, await_both, only, start  # noqa: F401
+from test_launch_program import WHOLE, await_both, only, start, warn_and_go_on  # noqa: F401
 
 ONE_NODE = '[[set]]\nname = "all"\nranks = "0-1"\n'
 # The launcher knows a static MPICH by these words. This one never calls its launcher.
@@ -150,3 +150,42 @@ for name in sys.argv[1:]:
     loaded[-1].begin()
 for plugin in loaded: plugin.finish()' {" ".join(plugins)}""")
     assert world.status() == 0, world.errors.read_text()
+
+
+SHELLS = ["bash", "dash", "ksh", "tcsh"]
+
+
+@pytest.mark.parametrize("shell", SHELLS)
+@pytest.mark.parametrize("command", ["./misspelt", "misspelt", "/etc/passwd", "/bin/true >no/log",
+                                     "/bin/true <no-input"])
+def test_a_command_that_its_shell_cannot_start_fails_the_job(start_world, tmp_path, shell, command):
+    (tmp_path / "script").write_text(f"{command}\necho done\n")
+    world = start_world("--nodes", 1, layout=ONE_NODE, program=[shell, tmp_path / "script"])
+    assert world.status() != 0 and "--trust-wrapper" in world.errors.read_text()
+
+
+@pytest.mark.parametrize("shell", SHELLS)
+def test_a_shell_may_ask_for_what_is_missing(start_world, tmp_path, shell):
+    (tmp_path / "script").write_text("which no-such\necho done\n" if shell == "tcsh" else """
+        type no-such; command -v no-such; found=$(cd /no/such 2>/dev/null && pwd)
+        cat 2>/dev/null </no/such; echo 'cannot open it: not found' >&2; ([ -e /no/such ])
+        echo done""")
+    world = start_world("--nodes", 1, layout=ONE_NODE, program=[shell, tmp_path / "script"])
+    assert world.status() == 0, world.errors.read_text()
+
+
+@only("mpich")
+@pytest.mark.parametrize("script, status", [("false && {}; :", 74), ("{}; :", 0)])
+def test_the_program_that_is_named_as_wrapped_must_run(start, model, script, status):  # noqa: F811
+    assert start(script.format(model), "--wrapped", model).status() == status
+
+
+def test_a_program_with_one_handler_for_all_signals_is_warned(start, compile_mpi):  # noqa: F811
+    program = compile_mpi("mpich", """#include <signal.h>
+        #include <unistd.h>
+        static void handle(int signal) { _exit(signal != SIGUSR1); }
+        int main() {
+          signal(SIGILL, handle), signal(SIGUSR1, handle);
+          return write(1, "ready\\n", 6) && pause();
+        }""")
+    warn_and_go_on(start(f"exec {program}"))
