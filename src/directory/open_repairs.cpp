@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/holders.hpp"
+
 namespace pset {
 namespace {
 
@@ -11,6 +13,22 @@ bool are_apart(const Members& some, const Members& others) {
     if (some.at(rank) != ProcessId() && others.rank_of(some.at(rank))) return false;
   }
   return some.size() != 0;
+}
+
+bool is_within(const Members& some, const Members& others) {
+  for (uint32_t rank = 0; rank < some.size(); ++rank) {
+    if (some.at(rank) == ProcessId() || !others.rank_of(some.at(rank))) return false;
+  }
+  return some.size() != 0;
+}
+
+bool has_any(const Members& members, const std::vector<Enlisted>& enlisted) {
+  for (const Enlisted& pairs : enlisted) {
+    for (uint32_t pair = 0; pair <= pairs.followers; ++pair) {
+      if (members.rank_of(ProcessId(pairs.spare.value + pair))) return true;
+    }
+  }
+  return false;
 }
 
 void note_finished(const Runs& processes, RunTable<uint32_t>& finished) {
@@ -30,33 +48,52 @@ End loss_in(const std::string& set) {
 
 void OpenRepairs::note_loss(Index index, ProcessId member, Cause cause) {
   if (std::exchange(lost_in_, index) != index) lost_.clear();
-  lost_.push_back(cause == Cause::kCrashed ? member : ProcessId());
+  lost_.push_back({member, cause});
 }
 
-void OpenRepairs::apply(Index index, const Change& change, const View& view) {
+std::optional<OpenRepairs::Repair> OpenRepairs::find_repair(Index index, const Change& change,
+                                                            const View& before) {
+  if (change.sets.empty() || std::exchange(lost_in_, Index()) != index) return std::nullopt;
+  const std::vector<Death> lost = std::exchange(lost_, {});
+  Repair repair;
+  IdSet at_stake;
+  for (const SetChange& changed : change.sets) {
+    repair.changed.push_back(changed.set.name);
+    const SetPointer set = before.find(changed.set.name);
+    if (!set || before.all_meetings(changed.set.name) == 0) continue;
+    const IdSet holders = holders_of(set->members);
+    if (std::ranges::none_of(lost, [&](const Death& one) { return holders.contains(one.process); }))
+      continue;
+    repair.sets.push_back(changed.set.name);
+    at_stake.merge(holders);
+  }
+  for (const auto& [process, cause] : lost) {
+    if (at_stake.contains(process))
+      repair.lost.push_back(cause == Cause::kCrashed ? process : ProcessId());
+  }
+  return repair;
+}
+
+void OpenRepairs::apply(const Change& change, std::optional<Repair> repair, const View& view) {
   if (change.status) note_finished(change.status->finished, finished_);
-  if (!change.sets.empty() && std::exchange(lost_in_, Index()) == index) open(change, view);
+  if (repair) open(*std::move(repair), change, view);
   for (const SetChange& changed : change.sets) {
     if (!changed.deleted) continue;
-    for (Repair& repair : open_) std::erase(repair.sets, changed.set.name);
+    for (Repair& older : open_) std::erase(older.sets, changed.set.name);
   }
-  for (const Met& met : change.met) close(met.set.name, view, met.offered);
-  std::erase_if(open_, [](const Repair& repair) { return repair.sets.empty(); });
+  for (const Met& met : change.met) close(met, view);
+  std::erase_if(open_, [](const Repair& older) { return older.sets.empty(); });
 }
 
-void OpenRepairs::open(const Change& change, const View& view) {
-  Repair repair{.epoch = view.epoch(), .only_shrank = true, .lost = std::exchange(lost_, {})};
-  for (const SetChange& changed : change.sets) {
-    const SetPointer set = view.find(changed.set.name);
-    if (!set || view.all_meetings(changed.set.name) == 0) continue;
-    repair.sets.push_back(changed.set.name);
-    const auto is_in = [&](const Enlisted& one) {
-      return set->members.rank_of(one.spare).has_value();
-    };
-    if (set->members.vacancies() != 0 || std::ranges::any_of(change.enlisted, is_in))
-      repair.only_shrank = false;
-  }
-  const auto same = std::ranges::find(open_, repair.sets, &Repair::sets);
+void OpenRepairs::open(Repair repair, const Change& change, const View& view) {
+  repair.epoch = view.epoch();
+  repair.only_shrank = std::ranges::none_of(repair.sets, [&](const std::string& name) {
+    const SetPointer set = view.find(name);
+    return set && (set->members.vacancies() != 0 || has_any(set->members, change.enlisted));
+  });
+  const auto same = std::ranges::find_if(open_, [&](const Repair& older) {
+    return older.sets == repair.sets && older.changed == repair.changed;
+  });
   if (same == open_.end()) return open_.push_back(std::move(repair));
   same->epoch = repair.epoch;
   same->only_shrank &= repair.only_shrank;
@@ -64,18 +101,22 @@ void OpenRepairs::open(const Change& change, const View& view) {
 }
 
 // A program meets on one of its overlapping sets, and takes the others from that meeting's view.
-void OpenRepairs::close(const std::string& met, const View& view, bool by_offers) {
-  const SetPointer set = view.find(met);
-  if (!by_offers) std::erase_if(mendings_, [&](const Mending& old) { return old.set == met; });
+void OpenRepairs::close(const Met& met, const View& view) {
+  const std::string& name = met.set.name;
+  if (!met.offered) std::erase_if(mendings_, [&](const Mending& old) { return old.set == name; });
+  const SetPointer set = met.meeting == 1 ? view.find(name) : nullptr;
+  if (!set) return;
   for (Repair& repair : open_) {
-    if (!set || std::erase(repair.sets, met) == 0) continue;
-    mendings_.push_back({met, set->epoch,
-                         by_offers ? std::nullopt : std::optional<Runs>(set->members.runs()),
+    const bool was_changed = std::ranges::count(repair.changed, name) != 0;
+    const auto is_mended = [&](const std::string& struck) {
+      const SetPointer other = view.find(struck);
+      return !other || (was_changed ? !are_apart(other->members, set->members)
+                                    : is_within(other->members, set->members));
+    };
+    if (std::erase_if(repair.sets, is_mended) == 0) continue;
+    mendings_.push_back({name, set->epoch,
+                         met.offered ? std::nullopt : std::optional<Runs>(set->members.runs()),
                          repair.lost});
-    std::erase_if(repair.sets, [&](const std::string& name) {
-      const SetPointer other = view.find(name);
-      return !other || !are_apart(other->members, set->members);
-    });
   }
 }
 

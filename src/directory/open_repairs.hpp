@@ -14,23 +14,28 @@ namespace pset {
 
 class OpenRepairs {
  public:
+  struct Repair {
+    std::vector<std::string> sets;     // that had met, and have lost a member
+    std::vector<std::string> changed;  // all that it changed
+    Epoch epoch;
+    bool only_shrank = false;
+    std::vector<ProcessId> lost;  // 0 for those that were put out, which no exit excuses
+    PSET_FIELDS(sets, changed, epoch, only_shrank, lost)
+  };
+
   // A member fails or is put out in this entry, whose next epoch is then its repair.
   void note_loss(Index index, ProcessId member, Cause cause);
+  // The repair that this change is about to make, if any.
+  [[nodiscard]] std::optional<Repair> find_repair(Index index, const Change& change,
+                                                  const View& before);
   // `view` has the change already.
-  void apply(Index index, const Change& change, const View& view);
+  void apply(const Change& change, std::optional<Repair> repair, const View& view);
 
   // What takes the place of status 0, for that caller of pset_end. One who has seen a set shrink
   // needs no meeting to know that the work is done. A member whose task exited with 0 is not lost.
   [[nodiscard]] std::optional<End> loss(const EndCaller& caller, const Runs& unlogged = {}) const;
 
  private:
-  struct Repair {
-    std::vector<std::string> sets;
-    Epoch epoch;
-    bool only_shrank = false;
-    std::vector<ProcessId> lost;  // 0 for those that were put out, which no exit excuses
-    PSET_FIELDS(sets, epoch, only_shrank, lost)
-  };
   // A repair's meeting. Offers can make one hold though nobody has heard of it.
   struct Mending {
     std::string set;
@@ -40,12 +45,12 @@ class OpenRepairs {
     PSET_FIELDS(set, epoch, members, lost)
   };
 
-  void open(const Change& change, const View& view);
-  void close(const std::string& met, const View& view, bool by_offers);
+  void open(Repair repair, const Change& change, const View& view);
+  void close(const Met& met, const View& view);
 
   std::vector<Repair> open_;
   Index lost_in_;
-  std::vector<ProcessId> lost_;  // in that entry
+  std::vector<Death> lost_;  // in that entry
   std::vector<Mending> mendings_;
   RunTable<uint32_t> finished_;  // 1 for each process of a task that exited with 0
 

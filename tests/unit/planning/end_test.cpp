@@ -101,6 +101,49 @@ TEST(EndAfterALoss, IsNotHiddenFromAnOutsiderByALateSparesOffer) {
   EXPECT_EQ(status_after_end(job, before, ProcessId()), kResultsLost);
 }
 
+TEST(EndAfterALoss, IsNotHiddenByARenewalUnderOffers) {
+  Job job(R"(set = [{name = "all", ranks = "0-2"}])", 4);
+  meet(job, "all");
+  job.arrive(SetName{"all"}, 0, {1, 2, 3, 4});
+  const Epoch before = job.view().epoch();
+  job.kill({3});
+  job.planner->submit({.action = Renew{job.current("all")}});
+  job.settle();
+  EXPECT_EQ(status_after_end(job, before), kResultsLost);
+}
+
+TEST(EndAfterALoss, IsMendedByAnOverlappingSetsFirstMeeting) {
+  for (const char* first : {"ice", "coupled", "later"}) {
+    Job job(kCoupled, 7);
+    meet(job, "ocean");
+    job.kill({4});
+    const Edit later{.kind = EditKind::kUnion,
+                     .set = {"later"},
+                     .parents = {job.current("ocean"), job.current("ice")}};
+    EXPECT_THAT(job.ask(Publish{{later}}), IsOk());
+    meet(job, first);
+    EXPECT_EQ(status_after_end(job), 0) << first;
+  }
+}
+
+TEST(EndAfterALoss, DoesNotTakeTheSecondOfTwoSparesForAShrink) {
+  Job job(R"(set = [{name = "io", ranks = "0-2"}, {name = "model", ranks = "3-7"}])", 10);
+  meet(job, "model");
+  job.kill({3, 4});
+  EXPECT_EQ(status_after_end(job), kResultsLost);
+}
+
+TEST(EndAfterALoss, BlamesNoSetThatAMemberLeftInTheSameEpoch) {
+  Job job(R"(set = [{name = "io", ranks = "0-1"}, {name = "model", ranks = "2-3"}])", 4);
+  meet(job, "model");
+  job.planner->submit({.id = RequestId(1U << 29),
+                       .base = job.applied(),
+                       .author = ProcessId(4),
+                       .action = Leave{}});
+  job.kill({2});
+  EXPECT_EQ(status_after_end(job), 0);
+}
+
 TEST(EndAfterARepair, WaitsForTheNewMembersSupervisor) {
   for (const bool crossed : {false, true}) {
     Job job(R"(set = [{name = "all", ranks = "0-2"}])", 4);
