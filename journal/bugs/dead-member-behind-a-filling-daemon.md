@@ -6,5 +6,6 @@
 - **Tried.** Only the first snapshot excused it, not a later one that took its place. With the link 56% full the member then went after 15 s, but at a third it stayed, in 2 of 2 runs. Taken out.
 - **Fix.** A daemon with an empty log passes for alive only while a program is connected to it, since the excuse is for their sake. The tester's member now goes after 8 to 9 s.
 - **Tests.** `test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up`, which failed before, and `SlowLinks.ADeadProcessDoesNotWaitForTheSnapshot`.
-- **Still open** if another program is connected, which `test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags` shows. The daemon can't name the dead before it has the log, and evicting its whole node would take the living too.
-  A laggard whose first snapshot had come in time [kept its dead as well](laggard-keeps-its-dead.md).
+- **Beside a live program** the daemon [named no missing process](laggard-keeps-its-dead.md), in case a claim was unread. It now looks whether one is. `SlowLinks.AProcessThatNeverComesBackGoesThoughItsNeighbourIsBack` failed before.
+- **Still late.** The dead then go two process timeouts after the first snapshot, which took 8 to 21 s in eight runs. So `test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags`, which allows 30 s, failed in two of them.
+  To count the time before the snapshot would evict a stopped process sooner than promised after a time without a majority.

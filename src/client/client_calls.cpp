@@ -160,7 +160,7 @@ void Client::pursue(OpenCall& open, const SubmissionPointer& submission) {
   open.submission = submission;
   submissions_.pursue(submission,
                       open.deadline == kNever ? Duration() : open.deadline - open.started);
-  if (std::holds_alternative<EndCall>(open.call) && submission->attempt == 0)
+  if (std::holds_alternative<EndCall>(open.call))
     submission->request.seen = attachment.marks.floor();
 }
 

@@ -4,6 +4,8 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/random.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -13,6 +15,7 @@ namespace pset {
 namespace {
 
 constexpr size_t kOwnStackBytes = size_t{1} << 20;
+constexpr Duration kCountInterval = std::chrono::seconds(1);
 
 // Never destroyed: programs call the library from their own static destructors.
 struct Keeper {
@@ -27,6 +30,7 @@ struct Keeper {
   std::vector<std::shared_ptr<DaemonLink>>
       disowned;                 // their locks may be held, so they are never freed
   bool running = false;         // its thread
+  Time next_count;              // of the threads
   Keeper* inherited = nullptr;  // from before a fork
 };
 
@@ -36,13 +40,27 @@ std::mutex keeper_mutex;
 Keeper* keeper = nullptr;
 Keeper* inherited_keeper = nullptr;
 
-// Nothing if no link is left. The thread then ends, since a process lives until its last one does.
+// A first thread that has exited stays listed, and has no executable. This opens nothing, since the
+// program may count on the number of its next descriptor.
+bool is_last_thread() {
+  constexpr nlink_t kLinksWithTwoThreads = 4;
+  char byte = 0;
+  struct stat threads {};
+  return ::readlink("/proc/self/exe", &byte, 1) < 0 && errno == ENOENT &&
+         ::stat("/proc/self/task", &threads) == 0 && threads.st_nlink == kLinksWithTwoThreads;
+}
+
+// Nothing if no link or no other thread is left. The thread then ends, since a process lives until
+// its last one does.
 std::optional<Time> tend_links(Keeper& self, const std::vector<const void*>& signalled) {
   const std::lock_guard lock(keeper_mutex);
   std::erase_if(self.links, [](const Keeper::Kept& kept) { return kept.link.expired(); });
-  self.running = !self.links.empty();
+  const Time now = read_clock();
+  const bool counts_threads = now >= self.next_count;
+  if (counts_threads) self.next_count = now + kCountInterval;
+  self.running = !self.links.empty() && !(counts_threads && is_last_thread());
   if (!self.running) return std::nullopt;
-  Time next = kNever;
+  Time next = now + kCountInterval;
   for (const Keeper::Kept& kept : self.links) {
     if (const std::shared_ptr<DaemonLink> link = kept.link.lock()) {
       next = std::min(next, link->tend(self.poller, std::ranges::count(signalled, link.get()) > 0));

@@ -88,7 +88,8 @@ void Desk::closed(ConnectionId connection) {
 
 void Desk::before_flush(Time now) {
   residents_.flush(now);
-  if (connections_.empty()) residents_.report_missing(now);
+  const auto has_claims = [&](ConnectionId id) { return !connections_.at(id).claims.empty(); };
+  if (std::ranges::none_of(unattended_, has_claims)) residents_.report_missing(now);
   requests_.flush(now, replies_);
   meetings_.flush(now, residents_.live());
   node_.await_processes(!connections_.empty() || residents_.awaits_any());

@@ -60,6 +60,7 @@ void DeskMeetings::flush(Time now, const std::set<ProcessId>& locals) {
     for (const auto& [process, name] : offers_) unsent_offers_.insert(process);
   }
   if (!unsent_offers_.empty()) send_offers(now, locals);
+  if (now >= next_excuse_ && !node_.stuck_meetings().empty()) excuse(now, locals);
   if (gatherings_.empty()) return;
   for (Arrival& arrival :
        gatherings_.take_ready(now, node_.directory().view(), node_.alarm(), locals)) {
@@ -79,6 +80,20 @@ void DeskMeetings::send_offers(Time now, const std::set<ProcessId>& locals) {
     if (locals.contains(process)) append(by_name[offers_.at(process)], process.value);
   }
   for (auto& [name, processes] : by_name) node_.arrive(now, make_offer(name, std::move(processes)));
+}
+
+void DeskMeetings::excuse(Time now, const std::set<ProcessId>& locals) {
+  next_excuse_ = now + node_.settings().beat_interval() / 2;
+  const View& view = node_.directory().view();
+  const auto is_ahead = [&](const StuckMeeting& one) {
+    const std::string& name = one.set.name;
+    return std::pair(one.set.version, one.meeting) >
+           std::pair(view.last_version(name), view.meetings(name) + 1);
+  };
+  if (std::ranges::none_of(node_.stuck_meetings(), is_ahead)) return;
+  Runs all;
+  for (const ProcessId process : locals) append(all, process.value);
+  if (!all.empty() && node_.in_touch(now)) node_.arrive(now, make_excuse(std::move(all)));
 }
 
 void DeskMeetings::send_renewal(Time now, const SetName& set) {

@@ -30,6 +30,7 @@ class DeskMeetings {
   // For what clients repeat by themselves.
   void pass_on(Time now, Arrival word, const std::set<ProcessId>& locals);
   void send_offers(Time now, const std::set<ProcessId>& locals);
+  void excuse(Time now, const std::set<ProcessId>& locals);
   void send_renewal(Time now, const SetName& set);
   [[nodiscard]] bool is_open(const Arrival& arrival) const;
   [[nodiscard]] bool is_current(const SetName& set) const;
@@ -41,7 +42,8 @@ class DeskMeetings {
   std::map<ProcessId, std::string> offers_;
   std::set<ProcessId> unsent_offers_;
   std::set<std::string> offered_;  // the names that any offer here has been for
-  Spell spell_;                    // in which the node was given all that has been sent
+  Time next_excuse_;
+  Spell spell_;  // in which the node was given all that has been sent
 };
 
 }  // namespace pset

@@ -60,7 +60,7 @@ class Residents {
 
   // Silence is judged whenever the daemon is awake. Beats at their usual pace precede the deadline.
   void flush(Time now);
-  // While no process is connected, not even one whose claim is still to be read.
+  // Only while no claim is still to be read.
   void report_missing(Time now);
   [[nodiscard]] Time deadline() const;
   // Whether some live process has yet to come back to this daemon, and is not known to be dead.

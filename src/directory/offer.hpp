@@ -22,7 +22,19 @@ namespace pset {
   return {.processes = std::move(processes)};
 }
 
-[[nodiscard]] inline bool is_truancy(const Arrival& arrival) { return arrival.set.name.empty(); }
+[[nodiscard]] inline bool is_truancy(const Arrival& arrival) {
+  return arrival.set.name.empty() && arrival.meeting == 0;
+}
+
+// A daemon's word that its processes can't come to an open meeting, since it lacks entries before
+// that. It is repeated too.
+[[nodiscard]] inline Arrival make_excuse(Runs processes) {
+  return {.meeting = 1, .processes = std::move(processes)};
+}
+
+[[nodiscard]] inline bool is_excuse(const Arrival& arrival) {
+  return arrival.set.name.empty() && arrival.meeting != 0;
+}
 
 // The word that some processes wait for a version that only other processes can bring: they sleep
 // in pset_wait as members of this one, which has a vacancy, or they rebuild on it and it has no

@@ -74,9 +74,12 @@ class Round {
   // A meeting that is about to be superseded by other deaths is not judged.
   void take_absentees() {
     if (directory_.held() || batch_.departures() != 0) return;
+    if (moment_.now < state_.meetings.deadline()) return;
+    const Bitmap unready = state_.unready.at(moment_.now);
+    const IdSet excused = state_.excused.at(moment_.now);
     const auto is_held_up = [&](ProcessId id) {
       const auto process = directory_.process(id);
-      return process && moment_.unready.test(process->node);
+      return excused.contains(id) || (process && unready.test(process->node));
     };
     const Meetings::Overdue overdue = state_.meetings.take_overdue(moment_.now, is_held_up);
     if (directory_.ended()) return;
@@ -155,6 +158,7 @@ void Planner::submit(Request request) {
 
 void Planner::arrive(const Arrival& arrival, Time now) {
   if (is_vigil(arrival)) return state_->vigils.note(arrival, view(), now);
+  if (is_excuse(arrival)) return state_->excused.note(ids_in(arrival), now);
   state_->meetings.arrive(arrival, state_->ahead.view(), now);
 }
 
@@ -176,6 +180,7 @@ bool Planner::can_spare(const std::vector<NodeId>& nodes, Duration wall_time,
 
 Batch Planner::plan(const Moment& moment) {
   state_->meetings.resume(moment.now);
+  if (state_->meetings.deadline() != kNever) state_->unready.note(moment.unready, moment.now);
   const bool bulk = moment.epochs != 0 && has_bulk();
   if (!bulk && moment.now < deadline()) return {};
   return Round(*state_, moment).run();

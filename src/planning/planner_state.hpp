@@ -32,6 +32,9 @@ struct PlannerState {
   Inbox inbox;
   Meetings meetings;
   Vigils vigils;
+  // The meeting limit spares these for a while longer, since they have yet to hear and to come.
+  Lately<Bitmap> unready{ahead.layout().meeting_limit / 4};
+  Lately<IdSet> excused{std::max<Duration>(ahead.layout().meeting_limit, std::chrono::seconds(1))};
   std::map<ProcessId, Cause> deaths;
   std::map<SetName, ProcessId> renewals;  // with the first who asked
   Time began;

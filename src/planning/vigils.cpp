@@ -2,37 +2,28 @@
 
 #include <utility>
 
-#include "directory/offer.hpp"
-
 namespace pset {
-namespace {
-
-constexpr Duration kTurn = 3 * kVigilInterval;
-
-}  // namespace
 
 void Vigils::note(const Arrival& vigil, const View& view, Time now) {
-  if (length(vigil.processes) > kMaxProcesses) return;
-  if (view.last_version(vigil.set.name) != vigil.set.version) return;
-  forget_old(view, now);
-  for (const Run& run : vigil.processes) newer_.insert_run(run);
+  follow(view);
+  if (view.last_version(vigil.set.name) == vigil.set.version) waiting_.note(ids_in(vigil), now);
 }
 
 IdSet Vigils::waiting(const View& view, Time now) {
-  forget_old(view, now);
-  IdSet all = newer_;
-  all.merge(older_);
-  return all;
+  follow(view);
+  return waiting_.at(now);
 }
 
 // A new epoch ends every wait.
-void Vigils::forget_old(const View& view, Time now) {
-  const bool all =
-      std::exchange(epoch_, view.epoch()) != view.epoch() || now >= turned_at_ + 2 * kTurn;
-  if (!all && now < turned_at_ + kTurn) return;
-  older_ = all ? IdSet() : newer_;
-  newer_ = {};
-  turned_at_ = now;
+void Vigils::follow(const View& view) {
+  if (std::exchange(epoch_, view.epoch()) != view.epoch()) waiting_.clear();
+}
+
+IdSet ids_in(const Arrival& arrival) {
+  IdSet ids;
+  if (length(arrival.processes) > kMaxProcesses) return ids;
+  for (const Run& run : arrival.processes) ids.insert_run(run);
+  return ids;
 }
 
 bool are_all_workers(const IdSet& processes, const Directory& directory) {

@@ -4,6 +4,8 @@
 
 #include "directory/directory.hpp"
 #include "directory/id_set.hpp"
+#include "directory/offer.hpp"
+#include "planning/lately.hpp"
 
 namespace pset {
 
@@ -13,14 +15,13 @@ class Vigils {
   [[nodiscard]] IdSet waiting(const View& view, Time now);
 
  private:
-  void forget_old(const View& view, Time now);
+  void follow(const View& view);
 
-  IdSet newer_;
-  IdSet older_;
-  Time turned_at_;
+  Lately<IdSet> waiting_{3 * kVigilInterval};
   Epoch epoch_;
 };
 
+[[nodiscard]] IdSet ids_in(const Arrival& arrival);
 // Whether those are all of the live processes, spares aside.
 [[nodiscard]] bool are_all_workers(const IdSet& processes, const Directory& directory);
 

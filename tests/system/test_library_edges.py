@@ -99,12 +99,11 @@ def wake_without_daemon(cluster, rank):
     rank.send_signal(signal.SIGCONT)
 
 
-@pytest.mark.parametrize("last", ["leave", pytest.param("release", marks=pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="a handle keeps the library's thread"))])
+@pytest.mark.parametrize("last", ["leave", "release"])
 def test_a_process_ends_with_its_own_last_thread(make_cluster, last):
     cluster = make_cluster().up(1, ONE)
     rank = cluster.start_rank(0, 0, compiled(cluster.folder, LAST_THREAD % last))
-    assert rank.wait(PATIENCE_S if last == "leave" else 5) == 0
+    assert rank.wait(PATIENCE_S) == 0
 
 
 def test_a_cxx_attach_after_the_end_gets_the_jobs_status(make_cluster, monkeypatch):

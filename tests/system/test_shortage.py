@@ -284,7 +284,7 @@ def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_clu
         check_dead_process_goes(make_cluster, survivors=0)
 
 
-@pytest.mark.xfail(reason="a daemon to which something is always arriving never counts as stuck",
+@pytest.mark.xfail(reason="it goes 10 s after the first snapshot, which can take over 20 s",
                    match="assert 2 == 1", strict=False)
 def test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags(make_cluster, request):
     if not ran_in_own_network(request, OWN_QUEUE):

@@ -49,7 +49,8 @@ void AnswerChecker::check(ProcessId self, const Question& question, const Answer
                    if (answer.status == PSET_SUPERSEDED) check_superseded(self, call.set);
                    require(!ok || answer.set->id == call.set,
                            "a meeting gave another version than was held");
-                   note_unfinished(call, answer.status);
+                   if (answer.status == PSET_TIMED_OUT || answer.status == PSET_UNREACHABLE)
+                     standing_.try_emplace(call.set, call.value);
                  },
                  [&](const RebuildCall&) {
                    require(!ok || answer.set->id != question.left_alone,
@@ -174,14 +175,6 @@ void AnswerChecker::check_lookup(const SetName& set, const Answer& answer) const
           given.value);
 }
 
-void AnswerChecker::note_unfinished(const MeetCall& call, pset_status status) {
-  if (status != PSET_TIMED_OUT && status != PSET_UNREACHABLE) return;
-  // A call that lost its daemon may have arrived, and then a later call's value is ignored.
-  int64_t& greatest = may_stand_.try_emplace(call.set, call.value).first->second;
-  greatest = std::max(greatest, call.value);
-  if (status == PSET_TIMED_OUT) standing_.try_emplace(call.set, greatest);
-}
-
 void AnswerChecker::check_met(ProcessId self, const Answer& answer) {
   const SetName& set = answer.set->id;
   const std::vector<SetModel::Meeting>& meetings = truth_.committed(set).meetings;
@@ -192,7 +185,6 @@ void AnswerChecker::check_met(ProcessId self, const Answer& answer) {
           answer.meeting, set.name, set.version.value);
   require(answer.meeting > collected_[set], "process {} collected a meeting twice", self.value);
   collected_[set] = answer.meeting;
-  may_stand_.erase(set);
   const auto first = standing_.extract(set);
   require(!first || answer.value <= first.mapped(),
           "the arrival of process {} did not stand after its call timed out", self.value);

@@ -39,7 +39,6 @@ class AnswerChecker {
   void check_failed(RequestId request, pset_status said) const;
   void check_commit(const Keep& keep, const Question& question, pset_status said);
   void check_lookup(const SetName& set, const Answer& answer) const;
-  void note_unfinished(const MeetCall& call, pset_status status);
   void check_met(ProcessId self, const Answer& answer);
   void check_superseded(ProcessId self, const SetName& set);
   [[nodiscard]] Version mark(const std::string& name) const;
@@ -50,8 +49,7 @@ class AnswerChecker {
   ViewPointer view_;
   SetName changed_;
   SetName left_alone_;
-  std::map<SetName, int64_t> standing_;   // the values of arrivals whose calls timed out
-  std::map<SetName, int64_t> may_stand_;  // the greatest of the calls that may have arrived
+  std::map<SetName, int64_t> standing_;  // the values of arrivals whose calls gave up
   std::set<std::pair<SetName, int64_t>> commits_in_doubt_;
   std::map<std::string, Version> looked_up_;
   std::map<SetName, uint64_t> collected_;    // the last meeting of each version

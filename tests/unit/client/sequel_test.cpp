@@ -190,6 +190,14 @@ TEST_F(Sequel, AnotherThreadsUnsentCommitDoesNotOutliveARejoin) {
   EXPECT_EQ(status(first), PSET_NO_QUORUM);
 }
 
+TEST_F(Sequel, ARepeatedEndTellsWhatItsCallerHasSeenSince) {
+  leave_in_doubt(EndCall{});
+  client.learn(entry(version(2)));
+  EXPECT_EQ(try_once(WaitCall{}), PSET_OK);
+  start(EndCall{});
+  EXPECT_EQ(sent<Submit>().at(0).request.seen, Epoch(2));
+}
+
 TEST_F(Sequel, ARepeatedEndIsNotToldOfAFormerIdsEviction) {
   leave_in_doubt(EndCall{});
   evict();

@@ -102,6 +102,44 @@ TEST(MeetingLimit, SparesAMemberWhoseDaemonIsPaused) {
   EXPECT_EQ(stage.members("ocean"), (std::vector<uint32_t>{1, 2, 3}));
 }
 
+TEST(MeetingLimit, SparesAMemberWhoseDaemonIsBackJustAsTheTimeIsUp) {
+  for (Duration pause = 1900ms; pause < 2050ms; pause += 10ms) {
+    Stage stage({.nodes = 3}, {.sets = {{"ocean", {{0, 3, 1}}}}, .meeting_limit = 2s});
+    const std::vector<Process*> ranks = stage.attach_ranks(3);
+    const Machine home = stage.leaves().at(0);
+    stage.daemon(home).pause();
+    for (Process* rank : ranks) {
+      if (rank != ranks[home]) stage.start(*rank, RebuildCall{"ocean", 0, Version(1)});
+    }
+    stage.run_for(pause);
+    stage.daemon(home).resume();
+    stage.run_for(200ms);  // it ends its step, and sees the new version
+    EXPECT_EQ(stage.call(*ranks[home], RebuildCall{"ocean"}).status, PSET_OK);
+  }
+}
+
+TEST(MeetingLimit, SparesAMemberWhoseDaemonAnswersButLacksTheVersion) {
+  Stage stage({.nodes = 3}, {.sets = {{"ocean", {{0, 3, 1}}}}, .meeting_limit = 2s});
+  const std::vector<Process*> ranks = stage.attach_ranks(3);
+  Daemon& laggard = stage.daemon(stage.leaves().at(0));
+  Process& author = stage.observer(stage.coordinator());
+  stage.cluster.network().set_narrow(laggard.machine(), true);
+  for (int turn = 0; turn < 150; ++turn) {
+    Publish publish;
+    for (int set = 0; set < 50; ++set)
+      publish.edits.push_back({.set = {fmt::format("{:030}-{}", turn, set)}});
+    stage.publish(author, {std::make_shared<Submission>(publish)});
+  }
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(50'000);
+  stage.cluster.network().set_narrow(laggard.machine(), false);
+  for (Process* rank : ranks) stage.start(*rank, RebuildCall{"ocean", 0, Version(1)});
+  stage.run_for(5s);
+  ASSERT_EQ(laggard.node().directory().view().last_version("ocean"), Version(1));
+  EXPECT_TRUE(laggard.status().good_standing);
+  stage.run_for(20s);
+  EXPECT_EQ(stage.members("ocean"), (std::vector<uint32_t>{1, 2, 3}));
+}
+
 TEST(MeetingLimit, CountsThatMemberAmongThoseWhoMayNotKnowOfTheMeeting) {
   Stage stage({.nodes = 3}, {.sets = {{"ocean", {{0, 3, 1}}}}, .meeting_limit = 2s});
   const std::vector<Process*> ranks = stage.attach_ranks(3);

@@ -96,9 +96,9 @@ TEST(SlowLinks, ADeadProcessDoesNotWaitForTheSnapshot) {
   restart_behind_a_slow_snapshot(true, false);
 }
 
-TEST(SlowLinks, AProcessThatNeverComesBackDoesNotWaitForTheRestOfTheLog) {
-  Stage stage({.nodes = 3}, ocean_of(3));
-  const std::vector<Process*> ranks = stage.attach_ranks(3);
+void lose_a_process_behind_a_long_log(uint32_t count) {
+  Stage stage({.nodes = 3}, ocean_of(count));
+  const std::vector<Process*> ranks = stage.attach_ranks(count);
   const Machine home = stage.leaves().at(0);
   stage.run_for(2s);
   const size_t records = stage.daemon(home).disk().records();
@@ -117,6 +117,15 @@ TEST(SlowLinks, AProcessThatNeverComesBackDoesNotWaitForTheRestOfTheLog) {
   EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(home + 1)));
   const Directory& directory = stage.daemon((home + 1) % 3).node().directory();
   EXPECT_EQ(directory.processes().departure(ProcessId(home + 1)), Cause::kMissing);
+  EXPECT_EQ(directory.live_count(), count - 1);
+}
+
+TEST(SlowLinks, AProcessThatNeverComesBackDoesNotWaitForTheRestOfTheLog) {
+  lose_a_process_behind_a_long_log(3);
+}
+
+TEST(SlowLinks, AProcessThatNeverComesBackGoesThoughItsNeighbourIsBack) {
+  lose_a_process_behind_a_long_log(6);
 }
 
 TEST(SlowLinks, AHoldKeepsASleeperWhoseDaemonHasYetToFetchIt) {
