@@ -1,11 +1,13 @@
 #include "base/standard_descriptors.hpp"
 #include "cli/commands.hpp"
+#include "cli/run/sweeper.hpp"
 #include "client/exit_report.hpp"
 #include "launch/warden.hpp"
 
 int main(int argc, char** argv) {
   using namespace pset::cli;
   pset::launch::serve_if_warden(argc, argv);
+  serve_if_sweeper(argc, argv);
   pset::fill_standard_descriptors();
   pset::report_that_it_may_attach(false);
   Commands commands;

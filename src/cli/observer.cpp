@@ -83,9 +83,14 @@ Observer::Next Observer::next(int64_t timeout_ms) {
   Answer answer;
   const pset_status status = wait_in_full(process_.get(), timeout_ms, &answer);
   if (status == PSET_ENDED) return {.ended = answer.value};
-  if (status != PSET_TIMED_OUT) check(status);
+  // A wait whose time is up says why nothing came.
+  const bool may_pass =
+      (status == PSET_UNREACHABLE || status == PSET_NO_QUORUM) && !process_->link->is_spent();
+  if (status != PSET_TIMED_OUT && (timeout_ms == 0 || !may_pass)) check(status);
   return {.view = answer.take_view(), .skipped = answer.skipped};
 }
+
+std::optional<int32_t> Observer::final_status() { return process_->link->final_status(); }
 
 std::vector<std::string> names_in(const pset_view& view) {
   std::vector<std::string> names(pset_view_count(&view));

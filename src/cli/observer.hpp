@@ -37,6 +37,8 @@ class Observer {
   };
   // The first call gives this node's present view, with or without a quorum. The end comes last.
   [[nodiscard]] Next next(int64_t timeout_ms);
+  // After the end. Nothing until this node's daemon has known it, and it outlasts that daemon.
+  [[nodiscard]] std::optional<int32_t> final_status();
 
  private:
   ProcessHandle process_;

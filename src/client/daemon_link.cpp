@@ -316,6 +316,7 @@ void DaemonLink::call_keeper() {
 }
 
 void DaemonLink::give_out(Time now) {
+  for (const Client::Admission& admission : client_.take_admissions()) note_admission(admission);
   const std::vector<ToDesk> messages = client_.flush(now);
   if (endpoint_ && endpoint_->greeted()) {
     endpoint_->set_reached(client_.session().replica.index());

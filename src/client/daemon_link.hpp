@@ -110,6 +110,8 @@ class DaemonLink {
   [[nodiscard]] bool is_spent();
   [[nodiscard]] bool has_strays();
   [[nodiscard]] bool is_ended_by_program();
+  // As far as the last daemon has known it. An end with 0 comes before that is settled.
+  [[nodiscard]] std::optional<int32_t> final_status();
   // In the child of a fork, where no lock can be taken.
   void disown();
   [[nodiscard]] bool is_disowned() const { return disowned_; }
@@ -141,6 +143,7 @@ class DaemonLink {
   void follow_bells(Poller& poller);
   void leave_bells();
   void await_next_run(Time now, Poller& poller);
+  void note_admission(const Client::Admission& admission);
   void watch_for_second_job(Time now);
   void doubt_silent_daemon(Time now);
   void show_life(Time now);
@@ -173,9 +176,10 @@ class DaemonLink {
   Time beaten_;
   Time woke_at_;  // from the last suspension of this OS process
   Time connect_at_;
-  Time successor_due_ = kNever;  // see await_next_run()
-  Time doubted_until_ = kNever;  // see watch_for_second_job()
-  Time welcome_due_ = kNever;    // see doubt_silent_daemon()
+  Time successor_due_ = kNever;              // see await_next_run()
+  Time doubted_until_ = kNever;              // see watch_for_second_job()
+  std::optional<uint32_t> refusals_before_;  // only if another process had attached with its rank
+  Time welcome_due_ = kNever;                // see doubt_silent_daemon()
   Duration connect_gap_{};
 };
 

@@ -23,18 +23,27 @@ const char* find_socket(const char* setting) {
   return setting != nullptr ? std::strrchr(setting, ':') : nullptr;
 }
 
+void tell_task(launch::Report report, int flags) {
+  // Read as the library is loaded, since our own thread must not race the program's setenv().
+  static const char* const setting = std::getenv(launch::kLauncherVariable);
+  const char* before_socket = find_socket(setting);
+  if (before_socket == nullptr || std::strstr(setting, "::") == nullptr) return;  // no task
+  report.position = std::strtoul(setting, nullptr, 10);
+  launch::send_report(launch::report_address(before_socket + 1), report, flags);
+}
+
 [[gnu::constructor]] void announce() { report_that_it_may_attach(true); }
 
 }  // namespace
 
 void report_that_it_may_attach(bool may) {
-  const char* setting = std::getenv(launch::kLauncherVariable);
-  const char* before_socket = find_socket(setting);
-  if (before_socket == nullptr || std::strstr(setting, "::") == nullptr) return;  // no task
-  launch::send_report(launch::report_address(before_socket + 1),
-                      {.kind = launch::Report::Kind::kMayAttach,
-                       .value = may ? 1 : 0,
-                       .position = static_cast<uint32_t>(std::strtoul(setting, nullptr, 10))});
+  tell_task({launch::Report::Kind::kMayAttach, may ? 1 : 0}, 0);
+}
+
+void report_attachment(JobId job, ProcessId process) {
+  tell_task({launch::Report::Kind::kAttached, static_cast<int32_t>(process.value),
+             static_cast<int32_t>(job.value)},
+            MSG_DONTWAIT);
 }
 
 void report_exit_to_supervisor() {

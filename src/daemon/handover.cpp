@@ -1,8 +1,11 @@
 #include "daemon/handover.hpp"
 
+#include <fcntl.h>
+
 #include <thread>
 
 #include "base/address.hpp"
+#include "base/own_folder.hpp"
 #include "base/stride.hpp"
 #include "daemon/held_port.hpp"
 #include "daemon/log_shelving.hpp"
@@ -63,6 +66,12 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
   return fail(PSET_CONFLICT, "{}, for {}{}; give each job a directory of its own",
               lock.error().message, describe_job(name),
               name == options.job.name ? " with another host list" : "");
+}
+
+void note_refusal(const std::filesystem::path& dir, const Error& error) {
+  if (error.status != PSET_CONFLICT || is_contested(dir)) return;
+  if (const Result<Descriptor> folder = open_own_folder(dir))
+    std::ignore = open_in(*folder, kRefusedName, O_WRONLY | O_CREAT);
 }
 
 // Commands would look at the cluster's nodes, and not at this daemon.
@@ -173,7 +182,8 @@ Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
   return check_not_a_cluster(options)
       .and_then([&] { return check_names_are_free(options.dir); })
       .and_then([&] {
-        return patiently(logger, for_lock, holder, [&] { return lock_or_contest(options); });
+        return patiently(logger, for_lock, holder, [&] { return lock_or_contest(options); })
+            .or_else([&](const Error& error) { note_refusal(options.dir, error); });
       })
       .and_then([&](DirectoryLock lock) {
         const auto take_port = [&] { return hold_port(options.self.address); };

@@ -60,7 +60,7 @@ class LocalServer::Server {
     const bool news = show(effects, out.news);
     board_.stamp(now, node_.in_touch_until(now));
     board_.show(node_.lease());
-    board_.show_contest(contest_.contested());
+    board_.show_contest(contest_.contested(), contest_.refusals());
     stamped_ = now;
     keep_from_lapping(effects, out.news);
 
@@ -180,6 +180,7 @@ class LocalServer::Server {
     for (const News& news : entries) board_.post(news);
     if (!effects.applied.empty()) board_.announce(effects.applied.back().index);
     if (const std::optional<End>& end = node_.directory().ended()) board_.post_end(end->status);
+    if (const auto& last = node_.directory().concluded()) board_.post_conclusion(last->status);
     return effects.restored ||
            std::ranges::any_of(entries, [](const News& news) { return !news.batch.empty(); });
   }

@@ -48,6 +48,7 @@ void Programs::recall(SupervisorId id, const std::vector<supervision::Rank>& ran
   for (const supervision::Rank& rank : ranks) {
     Task& task = supervisor.tasks[rank.label];
     if (std::exchange(task.session, rank.session) != rank.session) has_news_ = true;
+    if (std::exchange(task.claims, rank.claims).size() != rank.claims.size()) has_news_ = true;
     for (const Program& program : rank.programs) {
       if (std::ranges::count(task.processes, program.process) != 0) continue;
       task.processes.push_back(program.process);
@@ -78,6 +79,13 @@ void Programs::add(ProcessId process, pid_t pid) {
 
 bool Programs::find_task(ProcessId process, Label label, Stray& stray) {
   const Lineage& lineage = stray.lineage;
+  const auto adopt = [&](Task& task, pid_t pid, pid_t session) {
+    Program& program = watched_.at(process).program;
+    program.pid = pid;
+    program.session = session;
+    task.processes.push_back(process);
+    return true;
+  };
   std::vector<Task*> namesakes;
   bool has_supervisor = false;
   for (auto& [id, supervisor] : supervisors_) {
@@ -88,13 +96,12 @@ bool Programs::find_task(ProcessId process, Label label, Stray& stray) {
     has_supervisor = has_supervisor || descends;
     for (auto& [its_label, task] : supervisor.tasks) {
       if (its_label == label) namesakes.push_back(&task);
+      const auto claim = std::ranges::find(task.claims, process, &Program::process);
+      if (lineage.pids[0] == 0 && claim != task.claims.end())
+        return adopt(task, claim->pid, claim->session);
       if (!shares_ids || task.session <= 0) continue;
       if (lineage.sessions[depth] != task.session && !(descends && its_label == label)) continue;
-      Program& program = watched_.at(process).program;
-      program.pid = lineage.pids[depth];
-      program.session = lineage.sessions[depth];
-      task.processes.push_back(process);
-      return true;
+      return adopt(task, lineage.pids[depth], lineage.sessions[depth]);
     }
   }
   // Another launch's label is often shared with a process that has no task.

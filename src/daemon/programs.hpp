@@ -2,7 +2,8 @@
 // `./model | tee log` hides from a supervisor which process is the program, and how that exits.
 //
 // A process is a task's if it is in the task's session, or has the task's label and descends from
-// its supervisor. One that descends from no supervisor that we can see goes by its label alone.
+// its supervisor. One that descends from no supervisor that we can see goes by its label alone,
+// or, outside our pid namespace, by its supervisor's claim.
 #pragma once
 
 #include <sys/types.h>
@@ -48,6 +49,7 @@ class Programs {
   struct Task {
     pid_t session = 0;
     std::vector<ProcessId> processes;
+    std::vector<supervision::Program> claims;
   };
   struct Supervisor {
     pid_t pid = 0;

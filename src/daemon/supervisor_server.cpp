@@ -17,6 +17,11 @@ using supervision::Report;
 // For a full socket, or for want of descriptors.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
+int64_t count_left(const Report& report) {
+  return std::ranges::count(report.ranks, supervision::Standing::kLeft,
+                            &supervision::Rank::standing);
+}
+
 }  // namespace
 
 void SupervisorServer::listen(Descriptor listener) {
@@ -57,6 +62,7 @@ bool SupervisorServer::step(Time now, const Effects& effects) {
   if (self) add_missing(now, *self, summary);
   if (!connections_.empty()) notify(now, self && is_logged(summary, *self), news);
   if (summary.stake == Stake::kNone && has_unreported_member()) summary.stake = Stake::kRanks;
+  if (has_unreported_leave()) summary.stake = Stake::kResults;
   return self && !is_logged(summary, *self) && !node_.directory().concluded() &&
          submit(now, std::move(summary));
 }
@@ -95,6 +101,7 @@ bool SupervisorServer::receive(Connection& connection) {
     connection.charge.stake = report->stake;
     if (!loss_) loss_ = report->loss;
     programs_.recall(connection.id, report->ranks);
+    connection.left = count_left(*report);
     connection.idle.clear();
     for (size_t place = 0; place < report->ranks.size(); ++place) {
       if (report->ranks[place].standing <= supervision::Standing::kSpare)
@@ -159,6 +166,12 @@ bool SupervisorServer::has_unreported_member() const {
   });
 }
 
+bool SupervisorServer::has_unreported_leave() const {
+  return std::ranges::any_of(connections_, [](const Connection& one) {
+    return one.report && one.report->stake == Stake::kRanks && count_left(*one.report) > one.left;
+  });
+}
+
 // The last daemon's supervisors get as long to come back as its processes do.
 bool SupervisorServer::awaits_returns(Time now) const {
   return began_ == kNever || now - began_ < node_.settings().process_timeout;
@@ -179,7 +192,8 @@ void SupervisorServer::add_missing(Time now, NodeId self, Supervision& summary) 
 }
 
 bool SupervisorServer::is_logged(const Supervision& summary, NodeId self) const {
-  return summary.stake == node_.directory().job_status().stake_of(self) && !summary.died &&
+  const JobStatus& status = node_.directory().job_status();
+  return summary.stake == status.stake_of(self) && !status.outdated().test(self) && !summary.died &&
          !summary.loss && summary.exits.empty();
 }
 

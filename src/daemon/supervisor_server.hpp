@@ -41,6 +41,7 @@ class SupervisorServer {
     bool readable = true;
     std::optional<supervision::Report> report;
     std::vector<size_t> idle;  // its ranks that were spares, or out, when it reported
+    int64_t left = 0;          // so many of them had left then
     bool exit_is_logged = false;
   };
   struct Submission {
@@ -56,6 +57,7 @@ class SupervisorServer {
   void absorb(const Change& change);
   [[nodiscard]] Supervision sum_up(Time now, NodeId self) const;
   [[nodiscard]] bool has_unreported_member() const;
+  [[nodiscard]] bool has_unreported_leave() const;
   [[nodiscard]] bool awaits_returns(Time now) const;
   void add_missing(Time now, NodeId self, Supervision& summary);
   [[nodiscard]] bool is_logged(const Supervision& summary, NodeId self) const;

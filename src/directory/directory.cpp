@@ -78,6 +78,7 @@ Result<> Directory::apply_departed(const Departed& departed, Duration time) {
       const std::optional<ProcessRecord> record = processes_.find(id);
       if (Result<> done = processes_.depart(id, departed.cause); !done) return done;
       if (!record) continue;
+      if (departed.cause == Cause::kLeft && !record->spare) job_status_.note_leave(record->node);
       if (disbanded_ && departed.cause != Cause::kLeft) {
         disbanded_->lost |= disbanded_->summed ? outlived_sets_.get(id) != 0 : !record->spare;
       }

@@ -8,12 +8,17 @@ void JobStatus::apply(const StatusChange& change) {
     stake != Stake::kNone ? awaited_.set(node) : awaited_.clear(node);
     stake == Stake::kResults ? with_results_.set(node) : with_results_.clear(node);
     supervised_.set(node);
+    outdated_.clear(node);
   }
   awaited_.merge(change.staked);
   if (!loss_) loss_ = change.loss;
   provisional_ = provisional_ || change.provisional;
   if (!conclusion_) conclusion_ = change.conclusion;
   if (!caller_) caller_ = change.caller;
+}
+
+void JobStatus::note_leave(NodeId node) {
+  if (stake_of(node) == Stake::kRanks) outdated_.set(node);
 }
 
 Stake JobStatus::stake_of(NodeId node) const {

@@ -47,6 +47,8 @@ struct StatusChange {
 class JobStatus {
  public:
   void apply(const StatusChange& change);
+  // A member on that node has left the job.
+  void note_leave(NodeId node);
   void note_enlistment(Epoch epoch) { last_enlistment_ = epoch; }
 
   // The last epoch in which a spare got a rank.
@@ -55,6 +57,8 @@ class JobStatus {
   [[nodiscard]] Bitmap at_rest() const { return supervised_ - awaited_; }
   // The nodes whose supervisors have yet to report.
   [[nodiscard]] const Bitmap& awaited() const { return awaited_; }
+  // Those of them on which a member has left since their last report.
+  [[nodiscard]] const Bitmap& outdated() const { return outdated_; }
   // Never kMembers: a daemon logs that as kRanks, for as long as it holds.
   [[nodiscard]] Stake stake_of(NodeId node) const;
   // The first that was reported. It takes the place of an end with status 0.
@@ -74,10 +78,11 @@ class JobStatus {
   std::optional<EndCaller> caller_;
   Bitmap supervised_;
   Epoch last_enlistment_;
+  Bitmap outdated_;
 
  public:
   PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_, caller_, supervised_,
-                  last_enlistment_)
+                  last_enlistment_, outdated_)
 };
 
 }  // namespace pset

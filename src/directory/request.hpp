@@ -155,9 +155,10 @@ struct Drain {
   std::string reason;  // only if pset itself drains or frees a suspect: see Swap
   // It fails with PSET_SUPERSEDED if that world is over, or the checkpoint would not fit the next.
   std::optional<AfterCommit> after;
+  std::vector<int64_t> crashes;  // as in Swap
   // `node` must be below kMaxNodes.
   [[nodiscard]] Bitmap nodes() const;
-  PSET_FIELDS(node, drained, forced, others, reason, after)
+  PSET_FIELDS(node, drained, forced, others, reason, after, crashes)
 };
 
 // Keeps a value, such as the number of a complete checkpoint, for the meetings on this name at
@@ -307,7 +308,9 @@ struct WorldNote {
 struct Swap {
   SetName world;
   std::string reason;
-  PSET_FIELDS(world, reason)
+  // The packed endings that its launcher has counted. No other launcher may have seen them.
+  std::vector<int64_t> crashes;
+  PSET_FIELDS(world, reason, crashes)
 };
 
 // Applied at most once. The sender may repeat it until it sees an Outcome with its id in the log,

@@ -18,7 +18,8 @@ void WorldState::begin(const SetName& next, uint64_t worlds_before, Duration tim
            .began_at = time,
            .current = true,
            .earlier_signal_count = signal_count,
-           .earlier_signals = std::move(signals)};
+           .earlier_signals = std::move(signals),
+           .handed = std::move(handed)};
 }
 
 void WorldState::apply(Duration time, const Change& change) {
@@ -31,6 +32,8 @@ void WorldState::apply(Duration time, const Change& change) {
     paused = (is_first ? age : std::min(age, known + paused)) - quiet;
   };
   if (const auto kept = checkpoint_in(change); kept && kept->set == set) note_progress({});
+  if (change.drain && !change.drain->crashes.empty())
+    handed = {restarts + 1, change.drain->crashes};
   if (change.note) {
     std::visit(Overloaded{note_progress, [&](const HangSeen&) { hung = true; },
                           [&](const HangInspected&) { inspected.set(change.note->node); },

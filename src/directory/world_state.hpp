@@ -6,6 +6,13 @@
 
 namespace pset {
 
+// From a launcher that was swapped out, for those that come in.
+struct HandedCrashes {
+  uint64_t restarts = 0;  // of the world that they are for
+  std::vector<int64_t> crashes;
+  PSET_FIELDS(restarts, crashes)
+};
+
 // Times are those of entries.
 struct WorldState {
   static constexpr size_t kKeptSignals = 32;
@@ -26,13 +33,14 @@ struct WorldState {
   bool in_place = false;              // its ranks are linked to the MPI library
   uint64_t earlier_signal_count = 0;  // of the world before, for a launcher that looks late
   std::vector<SignalAsked> earlier_signals;
+  HandedCrashes handed;
 
   // Another world has met.
   void begin(const SetName& next, uint64_t worlds_before, Duration time);
   void apply(Duration time, const Change& change);
   PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
               restart_asked, signal_count, signals, paused, in_place, earlier_signal_count,
-              earlier_signals)
+              earlier_signals, handed)
 };
 
 // The checkpoint that the change commits, on disk or in memory.

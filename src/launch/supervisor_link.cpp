@@ -46,6 +46,11 @@ void SupervisorLink::set_session(size_t rank, pid_t session) {
   ask();
 }
 
+void SupervisorLink::claim(size_t rank, const supervision::Program& program) {
+  report_.ranks[rank].claims.push_back(program);
+  ask();
+}
+
 void SupervisorLink::serve(Time now) {
   if (!channel_ && !notice_.concluded && now >= connect_at_) {
     connect_at_ = now + kConnectInterval;

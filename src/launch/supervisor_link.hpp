@@ -22,6 +22,7 @@ class SupervisorLink {
   // Returns its place in ranks().
   size_t add_rank(Label label);
   void set_session(size_t rank, pid_t session);
+  void claim(size_t rank, const supervision::Program& program);
   // Makes is_current() false until the daemon has looked again.
   void ask() { ++report_.number; }
 

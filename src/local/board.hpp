@@ -29,8 +29,11 @@ struct BoardLayout {
   std::atomic<uint64_t> lease_index;
   std::atomic<uint32_t> lease_seat;
   std::atomic<int32_t> job_status;
+  std::atomic<int32_t> final_status;
   std::atomic<bool> ended;
+  std::atomic<bool> concluded;
   std::atomic<bool> contested;     // a second job has left its mark in the directory
+  std::atomic<uint32_t> refusals;  // see kRefusedName
   std::atomic<uint64_t> reserved;  // bytes of `news` up to here may be half written
   std::atomic<uint64_t> written;
   Ring<size_t{256} << 10> news;
@@ -65,11 +68,18 @@ class BoardWriter {
     board().job_status.store(job_status);
     board().ended.store(true);
   }
+  void post_conclusion(int32_t final_status) {
+    board().final_status.store(final_status);
+    board().concluded.store(true);
+  }
   // For the same reader, the entries that it lacks, in their order. False if there is no room.
   [[nodiscard]] bool bequeath(const News& news);
   void stamp(Time now, Time in_touch_until);
   void show(const Lease& lease);
-  void show_contest(bool contested) { board().contested.store(contested); }
+  void show_contest(bool contested, uint32_t refusals) {
+    board().contested.store(contested);
+    board().refusals.store(refusals);
+  }
 
  private:
   BoardWriter(Descriptor file, Mapping memory)
@@ -98,9 +108,14 @@ class BoardReader {
   [[nodiscard]] Time in_touch_until() const { return translate(board().in_touch_until.load()); }
   [[nodiscard]] Lease lease() const;
   [[nodiscard]] bool contested() const { return board().contested.load(); }
+  [[nodiscard]] uint32_t refusals() const { return board().refusals.load(); }
   // The job's status, if it has ended.
   [[nodiscard]] std::optional<int32_t> end() const {
     return board().ended.load() ? std::optional(board().job_status.load()) : std::nullopt;
+  }
+  // The same, once nothing can change it.
+  [[nodiscard]] std::optional<int32_t> conclusion() const {
+    return board().concluded.load() ? std::optional(board().final_status.load()) : std::nullopt;
   }
   // Learns how the clocks differ, better with each call. Until the first, all times are zero.
   template <class Clock>

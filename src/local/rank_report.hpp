@@ -49,8 +49,8 @@ struct Report {
     kMayAttach,       // only to a task's supervisor: it has libpset; `value` 0 takes that back
     kAborts,          // the sender is entering MPI_Abort
     kFinalized,       // it has left its PMIx server
-    kAttached,   // only to a task's supervisor: as process `value` of the job `child` stands for
-    kToldToStop  // likewise only to that: the sender has taken the signal `value`
+    kAttached,        // only to a task's supervisor: `value` is its id, `child` half of the job's
+    kToldToStop       // likewise only to that: the sender has taken the signal `value`
   };
 
   Kind kind = Kind::kLinkedToMpi;
@@ -72,7 +72,7 @@ struct Report {
 
 // A socket for each report, since a program may close any descriptor that we would keep. False if
 // nobody listens. It keeps errno, and is safe in a signal handler and after vfork.
-inline bool send_report(const sockaddr_un& address, Report report) {
+inline bool send_report(const sockaddr_un& address, Report report, int flags = 0) {
   const int error = errno;
   timespec now{};
   ::clock_gettime(CLOCK_MONOTONIC, &now);  // the preloaded library has no C++ runtime
@@ -81,7 +81,7 @@ inline bool send_report(const sockaddr_un& address, Report report) {
   const int socket = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
   ssize_t sent = 0;
   do {
-    sent = ::sendto(socket, &report, sizeof report, MSG_NOSIGNAL,
+    sent = ::sendto(socket, &report, sizeof report, MSG_NOSIGNAL | flags,
                     reinterpret_cast<const sockaddr*>(&address), sizeof address);
   } while (sent < 0 && errno == EINTR);
   ::close(socket);

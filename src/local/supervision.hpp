@@ -35,14 +35,16 @@ struct Program {
   PSET_FIELDS(pid, process, standing, wait_status, session)
 };
 
-// A command that a supervisor runs without the launcher. The daemon fills in all but the first two.
+// A command that a supervisor runs without the launcher. The daemon fills in all but the first two
+// and the last.
 struct Rank {
   Label label;
   int32_t session = 0;  // its first process leads it; 0 before the start
   std::vector<Program> programs;
   Standing standing = Standing::kExpected;
-  Index last_read;  // as in RankExit
-  PSET_FIELDS(label, session, programs, standing, last_read)
+  Index last_read;              // as in RankExit
+  std::vector<Program> claims;  // attachments of which its processes have told the supervisor
+  PSET_FIELDS(label, session, programs, standing, last_read, claims)
 };
 
 // From the supervisor. If it hangs up with a stake, it has died.

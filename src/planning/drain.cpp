@@ -69,7 +69,8 @@ Result<> check_dispensable(const Bitmap& nodes, const Directory& directory, Dura
                            const Bitmap& late) {
   std::optional<NodeId> writer;
   nodes.for_each([&](NodeId node) {
-    if (may_hold_results(directory, node)) writer = node;
+    if (may_hold_results(directory, node) || directory.job_status().outdated().test(node))
+      writer = node;
   });
   if (writer) {
     return fail(PSET_CONFLICT, "a task on node {} has left the job, and may be writing its results",

@@ -298,7 +298,8 @@ class Server {
       return fail(PSET_CONFLICT, "swapping other nodes has not helped");
     // An operator's drain must not become one that pset may lift.
     const std::string reason = directory_.drained().test(request.node) ? "" : swap.reason;
-    Result<> drained = carry_out(request, Drain{.node = request.node, .reason = reason});
+    Result<> drained =
+        carry_out(request, Drain{.node = request.node, .reason = reason, .crashes = swap.crashes});
     if (!drained && batch_.free_suspects()) state_.no_swap_until = moment_.now + kSwapRest;
     return drained;
   }

@@ -23,8 +23,7 @@ def test_a_rank_can_use_a_local_cluster_of_its_own(job):
     assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.parametrize("status", [7, pytest.param(0, marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="observers are not told that 0 is final"))])
+@pytest.mark.parametrize("status", [7, 0])
 def test_a_held_up_watch_tells_a_final_status_after_the_folder_has_gone(job, status):
     assert job.pset(1, "publish", "create", "ice", "none").returncode == 0
     watch = job.cluster.start([BIN / "pset", "watch", "--dir", job.dir(1)], env=job.env,
@@ -49,3 +48,20 @@ def test_commands_name_a_daemon_of_another_release(job, command):
     done = subprocess.run([other, *command, "--dir", job.dir(1)], env=job.env, text=True,
                           capture_output=True, timeout=PATIENCE_S)
     assert "of another release" in done.stderr
+
+
+@pytest.mark.parametrize("gone", [[1], [2, 3]], ids=["own", "others"])
+def test_a_watch_ends_when_the_daemons_that_it_needs_have_gone(make_cluster, gone):
+    job = by_hand.Job(make_cluster(), [1, 2, 3]).begin()
+    assert job.pset(1, "publish", "create", "ice", "none").returncode == 0
+    watch = job.cluster.start([BIN / "pset", "watch", "--dir", job.dir(1), "--patience=1s"],
+                              env=job.env, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert watch.stdout.readline()
+    for node in gone:
+        job.daemons[node].kill()
+    assert "daemon" in watch.communicate(timeout=PATIENCE_S)[1] and watch.returncode == 1
+
+
+def test_a_waits_timeout_holds_while_it_waits_for_its_run(job):
+    done = job.pset(1, "wait", "--id=1234", "--patience=1h", "--timeout=100ms")
+    assert done.returncode == 1 and "and not job" in done.stderr

@@ -155,6 +155,19 @@ def test_whoever_has_another_runs_id_is_kept_out_of_a_running_job(make_cluster, 
         pset.attach(job.dir(1), rank=0, timeout=PATIENCE_S)
 
 
+def test_a_process_whose_rank_was_taken_leaves_whenever_a_second_daemon_is_refused(make_cluster):
+    job = begin(make_cluster(), 1)
+    second = Job(job.cluster, [1], PSET_JOB="tide")
+    first = job.start_rank(1)
+    eventually(lambda: job.status(1)["processes"] == 1)
+    rank = second.start_rank(1)
+    eventually(lambda: job.status(1)["processes"] == 2)
+    assert_still_waits(rank)
+    assert second.spawn(1).wait() == 1
+    rank.wait(PATIENCE_S)
+    assert first.poll() is None
+
+
 @pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
                    reason="without an id, nothing tells it from a late process of the first job")
 def test_a_process_that_is_long_before_its_refused_daemon_leaves_the_job_of_that_name(make_cluster):

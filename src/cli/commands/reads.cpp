@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/commands.hpp"
+#include "cli/commands/empty_watch.hpp"
 #include "cli/commands/get.hpp"
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
@@ -24,6 +25,7 @@ int ls(const Context& context, const NoOptions& /*options*/) {
 struct WatchOptions {
   std::vector<std::string> names;
   uint64_t count = UINT64_MAX;
+  Duration patience = std::chrono::seconds(30);
 };
 
 // Tells how each view differs from the one before.
@@ -92,12 +94,42 @@ void warn_of_unknown(const pset_view& view, const std::vector<std::string>& name
   }
 }
 
+// Ends a wait for news that can no longer come: the daemon has gone, or most of the others have.
+class Patience {
+ public:
+  static constexpr std::chrono::milliseconds kStep{500};
+
+  Patience(const Daemon& daemon, Duration limit)
+      : dir_(daemon.dir), limit_(limit), others_(dir_, {}, kStep) {}
+
+  // Call it about once in each kStep without news. A longer pause counts against nobody.
+  void look() {
+    const Result<admin::Status> status = admin::call(dir_, admin::GetStatus{}, kQuickAnswer);
+    std::optional<Error> lost;
+    if (!status && !has_daemon(dir_)) lost = status.error();
+    if (status && !status->in_touch) lost = others_.look(*status).lost;
+    const Time now = current_time();
+    const Duration step = std::min<Duration>(now - std::exchange(looked_, now), kStep);
+    lost_for_ = lost ? lost_for_ + step : Duration();
+    if (lost && lost_for_ >= limit_) throw Failure(*lost);
+  }
+
+ private:
+  std::filesystem::path dir_;
+  Duration limit_;
+  EmptyWatch others_;
+  Time looked_ = current_time();
+  Duration lost_for_{};
+};
+
 // Processes are told of an end with 0 while that is still provisional.
-int32_t await_final_status(const std::filesystem::path& dir, JobId job) {
+int32_t await_final_status(Observer& observer, Patience& patience, const std::filesystem::path& dir,
+                           JobId job) {
   for (;; std::this_thread::sleep_for(kQuickAnswer)) {
     const Result<Daemon> daemon = find_daemon(dir);
     const bool same = daemon && daemon->status.job == job;
     if (same && daemon->status.ended) return daemon->status.ended->status;
+    if (const std::optional<int32_t> status = observer.final_status()) return *status;
     for (const std::filesystem::path& node : daemon_directories(dir)) {
       if (const std::optional<int32_t> status = read_end_note(node, job)) return *status;
     }
@@ -105,6 +137,7 @@ int32_t await_final_status(const std::filesystem::path& dir, JobId job) {
       throw Failure(PSET_UNREACHABLE,
                     "the job is ending, but its daemon went before it had a status; see pset wait");
     }
+    patience.look();
   }
 }
 
@@ -118,15 +151,21 @@ int watch(const Context& context, const WatchOptions& options) {
   if (daemon.status.ended) return say_ended(daemon.status.ended->status);
   Observer observer(daemon);
   Changes changes(options.names);
+  Patience patience(daemon, options.patience);
   bool first = true;
   for (uint64_t shown = 0; shown < options.count;) {
-    const Observer::Next next = observer.next(PSET_FOREVER);
+    const Observer::Next next = observer.next(Patience::kStep.count());
+    if (!next.view && !next.ended) {
+      patience.look();
+      continue;
+    }
     if (next.ended && is_part_of_a_rank(daemon.status.job)) {
       context.out.say({{"ending", *next.ended}}, "the job is ending, and waits for its processes");
       return kExitOk;
     }
     if (next.ended.value_or(0) != 0) return say_ended(*next.ended);
-    if (next.ended) return say_ended(await_final_status(context.dir, daemon.status.job));
+    if (next.ended)
+      return say_ended(await_final_status(observer, patience, context.dir, daemon.status.job));
     if (std::exchange(first, false)) warn_of_unknown(*next.view, options.names);
     const Json change = changes.next(*next.view, next.skipped);
     const bool changed = !change["sets"].empty() || !change["deleted"].empty();
@@ -147,6 +186,8 @@ void add_reads(Commands& commands) {
   auto watching = commands.add("watch", "Print each new version, until the job ends", watch);
   watching.app.add_option("names", watching.options.names, "Only these sets");
   watching.app.add_option("--count", watching.options.count, "Stop after this many epochs");
+  add_duration(watching.app, "--patience", watching.options.patience,
+               "Give up when its daemon, or most others, have been gone for this long");
 }
 
 }  // namespace pset::cli

@@ -162,6 +162,7 @@ class Supervisor {
     }
     for (const RankExit& exit : tasks_.serve()) {
       exits_.push_back(exit);
+      sleepers_due_ = current_time() + options_.patience;
       std::erase_if(running_, [&](const auto& one) { return one.second->rank == exit.label.rank; });
     }
   }
@@ -226,6 +227,12 @@ class Supervisor {
       note_obstacle("");
     }
     if (ending_ || are_gone) return std::nullopt;
+    // A spare that sleeps in a finished rank counts as a member, and yet it has nothing to do.
+    if (current_time() >= sleepers_due_ && !tasks_.is_writing()) {
+      const ExitVerdict exits = verdict();
+      sleepers_due_ = std::max(current_time() + options_.patience, exits.judge_again_at);
+      if (exits.status == 0 && exits.has_exits) return exits.end(kOnlySparesAreLeft);
+    }
     if (options_.mpi || !daemon || daemon->status.live > daemon->status.spares ||
         running_.size() > daemon->status.spares) {
       working_ = current_time();
@@ -305,6 +312,7 @@ class Supervisor {
   bool ending_ = false;    // the job has had a provisional end
   bool warned_ = false;    // of the present obstacle
   Time launched_;
+  Time sleepers_due_ = kNever;
   Time judge_at_;                 // when the exits are next judged
   std::optional<Time> hindered_;  // since when the job has had an obstacle
   Time working_;                  // when it last had more than idle spares

@@ -406,9 +406,10 @@ void await_directory(const fs::path& dir, Duration patience) {
 
 int wait(const Context& context, const WaitOptions& options) {
   outlive_readers();
-  await_directory(context.dir, options.timeout == Duration::zero()
-                                   ? options.patience
-                                   : std::min(options.patience, options.timeout));
+  const Duration for_the_start = options.timeout == Duration::zero()
+                                     ? options.patience
+                                     : std::min(options.patience, options.timeout);
+  await_directory(context.dir, for_the_start);
   require_own_folder(context.dir);
   const auto is_cluster = [&] { return daemon_directories(context.dir)[0] != context.dir; };
   bool cluster = is_cluster();
@@ -418,10 +419,9 @@ int wait(const Context& context, const WaitOptions& options) {
   const bool in_rank = is_part_of_a_rank(id != JobId() ? id : run_id_in(context.dir));
   if (id != JobId()) {
     claim_run(id);
-    await_run(context.dir, id, options.patience);
+    await_run(context.dir, id, for_the_start);
   } else if (!in_rank) {
-    cluster ? nodes.await_next_run(options.patience)
-            : await_successor(context.dir, options.patience);
+    cluster ? nodes.await_next_run(for_the_start) : await_successor(context.dir, for_the_start);
   }
   NodeWatch node(context.dir, options.patience, id);
   const Time start = current_time();

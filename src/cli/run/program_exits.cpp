@@ -48,7 +48,11 @@ void ProgramExits::prepare(size_t task, launch::Variables& variables) const {
 bool ProgramExits::collect(const std::vector<launch::Exit>& orphans) {
   const auto reports = reports_.take();
   for (const auto& [sender, report] : reports) hear(sender, report);
-  for (const launch::Exit& exit : orphans) processes_[exit.pid].reaped = exit;
+  for (const launch::Exit& exit : orphans) {
+    Process& orphan = processes_[exit.pid];
+    orphan.reaped = exit;
+    if (orphan.task && !orphan.is_tool && !exit.killed) note_command(*orphan.task, exit);  // a kill may be our own
+  }
   settle_candidates();
   return !reports.empty() || !orphans.empty();
 }
@@ -57,13 +61,17 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
   using enum launch::Report::Kind;
   if (report.kind == kStarted) {
     processes_[sender] = {report.value, ++starts_, true};
+    processes_[sender].task = report.position;
   } else if (report.kind == kMayAttach && report.value == 0) {
-    candidates_.erase(sender);
+    loads_[report.position] -= static_cast<int64_t>(candidates_.erase(sender));
+    processes_[sender].is_tool = true;
   } else if (report.kind == kMayAttach) {
     candidates_[sender] = report.position;
+    ++loads_[report.position];
     processes_[sender].reaped.reset();  // an earlier process had its id
   } else if (report.kind == kExecs) {
     processes_[sender].tells_exit = false;
+    processes_[sender].fatal_warnings.clear();
   } else if (report.kind == kCallsExit && report.value == 0) {
     processes_[sender].has_called_exit = true;
     processes_[sender].foretold.reset();  // it can still die in a handler that writes its results
@@ -73,7 +81,40 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     processes_[report.child].reaped = launch::Exit::from_wait(report.child, report.value);
   } else if (report.kind == kReapedUnnamed) {
     note_unnamed(sender, report.value);
+  } else if (report.kind == kToldToStop) {
+    processes_[sender].stopped_by = report.value;
+  } else if (report.kind == kLibraryHandler) {
+    processes_[sender].fatal_warnings.insert(report.value);
+  } else if (report.kind == kOwnHandler || report.kind == kAwaitsSignal) {
+    processes_[sender].fatal_warnings.erase(report.value);
+  } else if (report.kind == kAttached) {
+    const ProcessId id(static_cast<uint32_t>(report.value));
+    claims_.push_back({report.position,
+                       report.child,
+                       {.pid = sender, .process = id, .session = std::max(getsid(sender), 0)}});
   }
+  if ((report.kind == kReaped && !processes_[report.child].is_tool) || report.kind == kReapedUnnamed || report.kind == kSuspectEnded ||
+      report.kind == kFileIsMissing)
+    note_command(report.position, launch::Exit::from_wait(0, report.value));
+}
+
+// Scripts end the commands that they no longer need by those two signals.
+void ProgramExits::note_command(size_t task, const launch::Exit& exit) {
+  if (exit.status != 0 && exit.status != launch::status_for(SIGPIPE) &&
+      exit.status != launch::status_for(SIGTERM))
+    failed_commands_.try_emplace(task, exit);
+}
+
+int ProgramExits::stop_of(const supervision::Program& program) const {
+  if (const auto found = matches_.find(program.process); found != matches_.end())
+    return found->second.gone.stopped_by;
+  const auto told = processes_.find(program.pid);
+  return told == processes_.end() ? 0 : told->second.stopped_by;
+}
+
+bool ProgramExits::only_tidies_up(pid_t pid, int warning) const {
+  const auto told = processes_.find(pid);
+  return told != processes_.end() && told->second.fatal_warnings.contains(warning);
 }
 
 void ProgramExits::settle_candidates() {
@@ -88,8 +129,10 @@ void ProgramExits::settle_candidates() {
 }
 
 std::optional<launch::Exit> ProgramExits::first_failure_in(size_t task) const {
-  const auto found = failures_.find(task);
-  return found == failures_.end() ? std::nullopt : std::optional(found->second);
+  const auto& failures =
+      loads_.contains(task) && loads_.at(task) > 0 ? failures_ : failed_commands_;
+  const auto found = failures.find(task);
+  return found == failures.end() ? std::nullopt : std::optional(found->second);
 }
 
 bool ProgramExits::has_any_vanished_in(size_t task) const {

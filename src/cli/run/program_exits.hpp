@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "launch/process.hpp"
 #include "launch/reports.hpp"
@@ -31,10 +32,23 @@ class ProgramExits {
   // It has gone, and nothing shows how. Ask only once its parent
   // has gone too, since that may yet tell.
   [[nodiscard]] bool has_vanished(const supervision::Program& program) const;
-  // The first failure among the task's processes that have had libpset, attached or not.
+  // The first failure among the task's processes that have had libpset, attached or not. If none
+  // has had it, any of them may have been meant to, and so all count.
   [[nodiscard]] std::optional<launch::Exit> first_failure_in(size_t task) const;
   // As has_vanished(), for any of those.
   [[nodiscard]] bool has_any_vanished_in(size_t task) const;
+  // The signal by which it alone was told to stop, or 0.
+  [[nodiscard]] int stop_of(const supervision::Program& program) const;
+  // Its handler for that warning would only tidy up and die, as a shell's trap on EXIT does.
+  [[nodiscard]] bool only_tidies_up(pid_t pid, int warning) const;
+
+  struct Claim {
+    size_t task = 0;
+    int32_t job = 0;  // as in Report::Kind::kAttached
+    supervision::Program program;
+  };
+  // The attachments that have been told of since the last call.
+  [[nodiscard]] std::vector<Claim> take_claims() { return std::exchange(claims_, {}); }
 
   // A wrapper's loop may reap a child each second for a month. Drop those only after a match() with
   // ranks that daemons have described since, or else a short-lived program's exit could be lost.
@@ -52,6 +66,10 @@ class ProgramExits {
     bool has_called_exit = false;          // with 0, as libpset says
     std::optional<launch::Exit> foretold;  // by itself
     std::optional<launch::Exit> reaped;
+    std::optional<size_t> task;
+    bool is_tool = false;  // it has said that it is no task's program
+    int stopped_by = 0;
+    std::set<int> fatal_warnings;
   };
   struct Match {
     Descriptor pidfd;  // until it has gone
@@ -59,6 +77,7 @@ class ProgramExits {
   };
 
   void hear(pid_t sender, const launch::Report& report);
+  void note_command(size_t task, const launch::Exit& exit);
   void settle_candidates();
   void note_unnamed(pid_t parent, int wait_status);
 
@@ -68,6 +87,9 @@ class ProgramExits {
   std::map<ProcessId, Match> matches_;
   std::map<pid_t, size_t> candidates_;       // have libpset, and no known exit; with their tasks
   std::map<size_t, launch::Exit> failures_;  // of those, by task
+  std::map<size_t, int64_t> loads_;          // of libpset, by task
+  std::map<size_t, launch::Exit> failed_commands_;  // the first of each task
+  std::vector<Claim> claims_;
   uint64_t starts_ = 0;
   size_t kept_ = 0;  // by the last drop_unmatched()
 };

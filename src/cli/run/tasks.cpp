@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/duration.hpp"
 #include "cli/output.hpp"
 #include "cli/run/run_status.hpp"
 #include "cli/words.hpp"
@@ -52,6 +53,8 @@ std::vector<pid_t> living_programs(const Rank& rank) {
   return {pids.begin(), pids.end()};
 }
 
+bool ignores_hangups(pid_t pid) { return (launch::state_of(pid).ignored >> (SIGHUP - 1) & 1) != 0; }
+
 bool is_our_child(pid_t pid) {
   siginfo_t info{};
   return waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) == 0;
@@ -60,7 +63,9 @@ bool is_our_child(pid_t pid) {
 }  // namespace
 
 Tasks::~Tasks() {
-  for (const auto& [session, left] : find_leftovers()) {
+  const auto leftovers = find_leftovers();
+  if (!leftovers) return;
+  for (const auto& [session, left] : *leftovers) {
     for (const pid_t pid : left) kill(pid, SIGKILL);
   }
 }
@@ -75,7 +80,9 @@ pid_t Tasks::start(size_t number, Launch launch, const std::filesystem::path& pi
   launch.keeps_leftovers = true;
   launch.variables["PSET_SUPERVISED"] = to_text(task.link.notice().job);
   exits_.prepare(number, launch.variables);
+  if (!sweeper_) sweeper_.emplace();
   const pid_t pid = children_.start(launch, pid_file);
+  sweeper_->add(pid);
   children_.tie(pid);
   task.link.set_session(task.place, pid);
   exits_.collect({});  // earlier tasks' processes can't start while the socket is full
@@ -95,12 +102,17 @@ std::vector<RankExit> Tasks::serve() {
   const Time now = current_time();
   const Duration elapsed = std::min(now - std::exchange(served_, now), 2 * kLookInterval);
   for (auto& [dir, link] : links_) link.serve(now);
-  std::map<pid_t, std::vector<pid_t>> leftovers = find_leftovers();
+  auto leftovers = find_leftovers();
   collect_exits();  // after that, so that a wrapper which has gone has been heard
   std::map<const launch::SupervisorLink*, Stake> stakes;
   std::vector<RankExit> over;
   for (Task& task : tasks_) {
-    const std::vector<pid_t>& left = leftovers[task.rank().session];
+    if (!leftovers && task.is_exiting() && !give_up_looking(task, elapsed)) {
+      stakes[&task.link] = std::max(stakes[&task.link], stake_of(task));
+      continue;
+    }
+    const std::vector<pid_t> left =
+        leftovers ? (*leftovers)[task.rank().session] : std::vector<pid_t>();
     // The daemon holds a stake for a spare that it has seen get a rank, until our next report.
     const bool is_spare = task.rank().standing <= Standing::kSpare;
     if (std::exchange(task.is_spare, is_spare) && !is_spare) task.link.ask();
@@ -114,6 +126,11 @@ std::vector<RankExit> Tasks::serve() {
     if (task.phase == Phase::kLingering) linger(task, left, elapsed);
     if (task.phase == Phase::kLingering && left.empty()) {
       task.phase = Phase::kOver;
+      if (sweeper_) sweeper_->remove(task.rank().session);
+      for (const Program& program : task.rank().programs) {
+        if (task.stopped_by == 0 && speaks_for(task.rank(), program))
+          task.stopped_by = exits_.stop_of(program);
+      }
       over.push_back(exit_of(task));
       if (over.back().status == 0 && task.stopped_by == 0)
         task.link.note_finished(over.back().processes);
@@ -130,7 +147,18 @@ std::vector<RankExit> Tasks::serve() {
   return over;
 }
 
-std::map<pid_t, std::vector<pid_t>> Tasks::find_leftovers() const {
+bool Tasks::give_up_looking(Task& task, Duration elapsed) const {
+  const bool had_given_up = task.blind_for > options_.linger;
+  task.blind_for += elapsed;
+  if (had_given_up || task.blind_for <= options_.linger) return had_given_up;
+  const std::string loss =
+      fmt::format("{}: can't read /proc to find what it has left running", name_of(task.rank()));
+  progress(loss);
+  if (stake_of(task) != Stake::kNone) task.link.note_loss({kResultsLost, loss});
+  return true;
+}
+
+std::optional<std::map<pid_t, std::vector<pid_t>>> Tasks::find_leftovers() const {
   std::map<pid_t, pid_t> owners;  // of sessions; each is a task's first process
   for (const Task& task : tasks_) {
     if (!task.is_exiting()) continue;
@@ -142,7 +170,9 @@ std::map<pid_t, std::vector<pid_t>> Tasks::find_leftovers() const {
   }
   std::map<pid_t, std::vector<pid_t>> leftovers;
   if (owners.empty()) return leftovers;
-  for (const pid_t pid : launch::all_processes()) {
+  const launch::Processes all = launch::all_processes();
+  if (!all.is_whole) return std::nullopt;
+  for (const pid_t pid : all) {
     const auto found = owners.find(getsid(pid));
     if (found == owners.end() || (found->first != found->second && !is_below_us(pid))) continue;
     // A dead orphan counts until it is reaped, since only that gives its status.
@@ -153,6 +183,13 @@ std::map<pid_t, std::vector<pid_t>> Tasks::find_leftovers() const {
 
 void Tasks::collect_exits() {
   const bool news = exits_.collect(children_.take_orphans());
+  for (const auto& [number, job, program] : exits_.take_claims()) {
+    // The daemons of pset run are its own children, and see all that it sees.
+    if (!options_.is_one_of_many || number >= tasks_.size()) continue;
+    Task& task = tasks_[number];
+    if (job == static_cast<int32_t>(task.link.notice().job.value))
+      task.link.claim(task.place, program);
+  }
   for (const Task& task : tasks_) exits_.match(task.rank());
   if (!exits_.is_crowded()) return;
   if (news) {
@@ -192,8 +229,10 @@ void Tasks::adopt_failure(Task& task) const {
   if (task.rank().programs.empty() && task.exit.status == 0 && !options_.trust_wrapper) {
     task.exit = exits_.first_failure_in(task.number).value_or(task.exit);
     if (task.exit.status == 0) return;
-    progress(fmt::format("{}: its program {} before it had attached", name_of(task.rank()),
-                         task.exit.describe()));
+    progress(
+        fmt::format("{}: its program {} before it had attached; if its wrapper is to judge that, "
+                    "give --trust-wrapper",
+                    name_of(task.rank()), task.exit.describe()));
     task.is_judged = false;
   }
   for (const Program& program : task.rank().programs) {
@@ -287,7 +326,7 @@ Stake Tasks::stake_of(const Task& task) const {
 }
 
 // Without a handler a warning would kill its receiver, as it does a wrapper's shell.
-void Tasks::deliver_warnings(Task& task) const {
+void Tasks::deliver_warnings(Task& task) {
   if (task.phase > Phase::kOrphaned) task.warnings.clear();
   if (task.warnings.empty()) return;
   std::vector<pid_t> receivers;
@@ -298,6 +337,8 @@ void Tasks::deliver_warnings(Task& task) const {
     bool sent = false;
     for (const pid_t pid : receivers) {
       const launch::ProcessState state = launch::state_of(pid);
+      exits_.collect({});  // a handler is reported before it shows in /proc
+      if (!attached && exits_.only_tidies_up(pid, warning)) continue;
       // A program may block it for sigwait(). A shell blocks signals only while it forks.
       const uint32_t taken = state.caught | (attached ? state.blocked : 0);
       if ((taken >> (warning - 1) & 1) != 0 && kill(pid, warning) == 0) sent = true;
@@ -335,9 +376,13 @@ int Tasks::pause(Duration limit) {
 
 void Tasks::stop(int signal) {
   for (Task& task : tasks_) {
-    if (task.stopped_by == 0) task.stopped_by = signal;
-    if (task.phase > Phase::kOrphaned || task.rank().session <= 0) continue;
     const std::vector<pid_t> programs = living_programs(task.rank());
+    const bool is_under_nohup =
+        signal == SIGHUP &&
+        std::ranges::all_of(programs.empty() ? std::vector{task.rank().session} : programs,
+                            ignores_hangups);
+    if (task.stopped_by == 0 && !is_under_nohup) task.stopped_by = signal;
+    if (task.phase > Phase::kOrphaned || task.rank().session <= 0) continue;
     if (programs.empty() || options_.warn_wrapper) {
       kill(-task.rank().session, signal);
     } else {
@@ -362,6 +407,13 @@ void Tasks::await_log(Duration patience) {
   };
   for (std::ignore = serve(); !std::ranges::all_of(tasks_, is_settled); std::ignore = serve())
     pause(kLookInterval);
+  for (const auto& [dir, link] : links_) {
+    if (link.is_logged() || link.notice().concluded) continue;
+    return progress(
+        fmt::format("{} has had no daemon with a quorum for {} (--patience), so the job has not "
+                    "heard from its task",
+                    dir.string(), format_duration(patience)));
+  }
 }
 
 std::optional<End> Tasks::loss() const {

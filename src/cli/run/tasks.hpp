@@ -10,6 +10,7 @@
 
 #include "cli/run/child.hpp"
 #include "cli/run/program_exits.hpp"
+#include "cli/run/sweeper.hpp"
 #include "launch/leftovers.hpp"
 #include "launch/supervisor_link.hpp"
 
@@ -77,6 +78,7 @@ class Tasks {
     bool has_vanished = false;    // its program, so `exit` is not a real one
     bool is_judged = false;       // it is settled whether the exit counts
     bool knows_programs = false;  // the daemon has named them since the exit
+    Duration blind_for{};         // we could not look for its leftovers
     int stopped_by = 0;           // a signal
     size_t tied = 0;              // so many of its programs die with us
     std::set<int> warnings;       // for which it has had no handler yet
@@ -87,7 +89,10 @@ class Tasks {
     }
   };
 
-  [[nodiscard]] std::map<pid_t, std::vector<pid_t>> find_leftovers() const;
+  // By the tasks' sessions. Nothing if /proc can't be read just now.
+  [[nodiscard]] std::optional<std::map<pid_t, std::vector<pid_t>>> find_leftovers() const;
+  // False while an exiting task should wait for another look.
+  [[nodiscard]] bool give_up_looking(Task& task, Duration elapsed) const;
   void collect_exits();
   void tie_programs(Task& task);
   void await_programs(Task& task, const std::vector<pid_t>& left) const;
@@ -99,7 +104,7 @@ class Tasks {
   [[nodiscard]] std::optional<int> program_status(const Task& task) const;
   [[nodiscard]] RankExit exit_of(const Task& task) const;
   [[nodiscard]] Stake stake_of(const Task& task) const;
-  void deliver_warnings(Task& task) const;
+  void deliver_warnings(Task& task);
   void tell_of_waiting(Duration elapsed);
 
   Children& children_;
@@ -107,6 +112,7 @@ class Tasks {
   std::map<std::filesystem::path, launch::SupervisorLink> links_;
   std::deque<Task> tasks_;
   ProgramExits exits_;
+  std::optional<Sweeper> sweeper_;  // from the first start on
   Time served_;
   Duration waited_{};  // since a provisional end
 };

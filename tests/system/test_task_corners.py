@@ -1,14 +1,16 @@
-"""Jobs of tasks that still get a wrong status, or leave a process behind."""
+"""Tasks whose programs fail, stop or live on where their supervisor does not see it at once."""
 
 import os
 import resource
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually, is_running
-from test_end_by_exits import CONTAINER, HIDING, ONE, TWO, job_fixture, python  # noqa: F401
+from test_end_by_exits import (  # noqa: F401
+    CONTAINER, HIDING, ONE, SHRINK, TWO, job_fixture, python)
 
 # Leaves its id in pid$PSET_RANK, and writes once `go` exists.
 WRITER = ["sh", "-c", """echo $$ >pid$PSET_RANK; touch up$PSET_RANK
@@ -19,26 +21,40 @@ def pid_in(job, name):
     return int((job.cluster.folder / name).read_text())
 
 
-@pytest.mark.xfail(reason="it looks like a tool of the wrapper's", match="assert 0 != 0")
+def deliver(process, number):
+    process.send_signal(number)
+    eventually(lambda: "ShdPnd:\t" + 16 * "0" in Path(f"/proc/{process.pid}/status").read_text())
+
+
 @pytest.mark.parametrize("program", [[sys.executable, "-c", "import no_such_module, pset"],
-                                     ["./no-such-model"]], ids=["import", "missing"])
+                                     ["./no-such-model"], ["no-such-model"]],
+                         ids=["import", "missing", "not-on-path"])
 def test_no_wrapper_hides_a_failure_before_libpset_is_loaded(job, program):
     assert job.run(TWO, "--", *HIDING, *program).wait(PATIENCE_S) != 0
 
 
-@pytest.mark.xfail(reason="pset task sees only its own signals", match="assert 0 == 143")
-def test_a_program_that_alone_was_told_to_stop_has_not_finished(job):
+@pytest.mark.parametrize("flags, program", [([], python("pset.attach().leave()")), ([], python("")),
+                                            (["--trust-wrapper"], ["true"])],
+                         ids=["attaching", "loading", "trusted"])
+def test_a_wrappers_tool_may_fail_beside_a_sound_program(job, flags, program):
+    run = job.run(TWO, *flags, "--", "sh", "-c", './no-such; /bin/false; "$@"', "sh", *program)
+    assert run.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("first, last", [
+    ("signal.signal(15, lambda *_: mark('stop'))", "until('stop')"),
+    ("signal.pthread_sigmask(signal.SIG_BLOCK, [15])", "signal.sigwait([15])")],
+    ids=["handler", "sigwait"])
+def test_a_program_that_alone_was_told_to_stop_has_not_finished(job, first, last):
     job.up(ONE)
-    task = job.task("PSET_RANK=0", "signal.signal(signal.SIGTERM, lambda *_: mark('stop'))\n"
-                    "me = pset.attach(); me.rebuild('world')\n"
-                    "pathlib.Path('pid').write_text(str(os.getpid())); mark('up'); until('stop')")
+    task = job.task("PSET_RANK=0", f"{first}; me = pset.attach(); me.rebuild('world')\n"
+                    f"pathlib.Path('pid').write_text(str(os.getpid())); mark('up'); {last}")
     job.until("up")
     os.kill(pid_in(job, "pid"), signal.SIGTERM)
     task.wait(PATIENCE_S)
     assert job.status_by_exits() == 143
 
 
-@pytest.mark.xfail(reason="its group is not tied to pset run", match="AssertionError: it wrote")
 @pytest.mark.parametrize("ranks, wrapper", [(1, [*HIDING, "timeout", "1h"]), (20, HIDING)],
                          ids=["another-group", "many-groups"])
 def test_no_program_that_has_yet_to_attach_outlives_pset_run(job, ranks, wrapper):
@@ -57,7 +73,6 @@ def test_no_program_that_has_yet_to_attach_outlives_pset_run(job, ranks, wrapper
     assert not (job.cluster.folder / "results").exists(), "it wrote"
 
 
-@pytest.mark.xfail(reason="a failed look at /proc passes for an empty one", match="assert 0 == 74")
 def test_a_task_without_descriptors_misses_no_unfinished_leftover(job):
     job.up(ONE)
     program = python(f"import subprocess; subprocess.Popen({WRITER})\n"
@@ -74,8 +89,6 @@ def test_a_task_without_descriptors_misses_no_unfinished_leftover(job):
         eventually(lambda: not is_running(pid_in(job, "pid0")))
 
 
-@pytest.mark.xfail(reason="the daemon can't tell whose program it is",
-                   match=r"assert (0 == 9|134 == 0)")
 @pytest.mark.parametrize("work, status", [("", 0), ("me.end(0); sys.exit(9)", 9)],
                          ids=["success", "late-failure"])
 def test_spares_with_one_label_outside_their_daemons_pid_namespace_count(job, work, status):
@@ -100,3 +113,46 @@ def test_spares_with_one_label_outside_their_daemons_pid_namespace_count(job, wo
         assert job.status() == status
     finally:
         box.kill()
+
+
+def test_a_hangup_that_the_program_ignores_is_no_stop(job):
+    job.up(ONE)
+    task = job.start("task", "--", "nohup", *python("me = pset.attach(); mark('up'); until('go')"),
+                     before=["env", "--default-signal=HUP", "PSET_RANK=0"])
+    job.until("up")
+    deliver(task, signal.SIGHUP)
+    job.mark("go")
+    assert (task.wait(PATIENCE_S), job.status_by_exits()) == (0, 0)
+
+
+def test_a_warning_does_not_kill_a_wrapper_that_has_a_trap_on_exit(job):
+    script = 'trap ": tidy up" EXIT; "$@"; >ran; until [ -e go ]; do sleep 0.05; done'
+    run = job.run(ONE, "--", "bash", "-c", script, "bash", *python("pset.attach().leave()"))
+    job.until("ran")
+    deliver(run, signal.SIGUSR1)
+    deliver(run, signal.SIGUSR2)  # so it has dealt with the first
+    job.mark("go")
+    assert run.wait(PATIENCE_S) == 0
+
+
+def test_a_spare_that_sleeps_in_a_finished_rank_does_not_hold_up_pset_run(job):
+    program = python("me = pset.attach()\nif os.environ['PSET_RANK'] == '1':\n"
+                     "    mark('up'); signal.pause()\nme.rebuild('world'); until('up')")
+    run = job.run(ONE, "--spares=1", "--patience=2s", "--grace=1s", "--", *program)
+    assert run.wait(PATIENCE_S) == 0
+
+
+def test_retire_spares_a_node_whose_task_has_yet_to_report_a_leave(job):
+    job.up(ONE + SHRINK + '[[set]]\nname = "rest"\nranks = "1"\n')
+    job.task("PSET_RANK=1", "me = pset.attach(); until('done'); me.end(0)")
+    task = job.task("PSET_RANK=0", "me = pset.attach(); me.rebuild('world'); mark('up')\n"
+                                   "until('leave'); me.leave(); mark('left'); until('done')", 1)
+    job.until("up")
+    task.send_signal(signal.SIGSTOP)
+    job.mark("leave")
+    job.until("left")
+    done = job.cluster.pset("retire", 1)
+    task.send_signal(signal.SIGCONT)
+    job.mark("done")
+    assert done.returncode == 1 and "may be writing its results" in done.stderr
+    assert job.status() == 0
