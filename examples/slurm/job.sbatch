@@ -35,6 +35,7 @@ drain() { # after a task; Slurm then kills what it has left
 
 daemon() {
   has_disk || exit 2
+  if [[ ${adding-} ]] && is_keeper; then retire_in_time & fi
   while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do :; done &
   for _ in {1..5}; do # again, if a signal killed it
     psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
@@ -42,6 +43,7 @@ daemon() {
       break || (($? > 128)) || break
     sleep 0.1 # if that was Slurm, it kills this script next, and would miss a new daemon
   done
+  [[ $SLURMD_NODENAME != "$home" ]] || touch "$shared/first-daemon-gone" || true
   if ! is_keeper; then
     if stands_in && save; then choose || true; fi
     return
@@ -52,16 +54,70 @@ daemon() {
   while watch; do sleep 10; done # the script may be lost, and then nothing else would end this job
 }
 
-watch() { # stands in for the script once Slurm has taken its node; fails when that is not needed
+watch() { # stands in for a script that has lost its node or its daemon; fails once the job is over
+  local nodes
+  look || return
+  if is_lost "$home"; then
+    stand_in
+  elif [[ -e $shared/first-daemon-gone && ! ${adding-} ]]; then
+    follow # the script hears of an end, but can't see a stall
+    [[ $end ]] || ((status != 1 && status != 75)) ||
+      pset end --status "$status" --reason 'it has stalled' &>/dev/null ||
+      (end_in "$PSET_DIR" || end_in "$shared") || give_back
+  fi
+}
+
+stand_in() {
+  await_end --stall 2s --timeout 5s 2>/dev/null
+  has_started || [[ $end ]] || status=75
+  if [[ ! $end ]] && ((status != 75)); then # it goes on without that node
+    follow
+    [[ $end ]] || ((status == 1)) || status=75
+    ((status)) || [[ ${adding-} ]] || echo "$end" >"$shared/succeeded"
+  fi
+  while [[ $end ]] && is_in_grace; do sleep 1; done # results may be on their way
+  give_back
+}
+
+follow() { # until the end or a stall, and retires the nodes that Slurm takes away
+  local gone retired=
+  while [[ -e /proc/$$ ]] && look; do
+    gone=$([[ $nodes ]] && cut -d ' ' -f 1 "$shared/hosts" | grep -vxF "$nodes" | paste -sd ,) || true
+    [[ ! $gone || $gone == "$retired" ]] || ! pset retire --force "$gone" || retired=$gone
+    sleep 10
+  done &
+  await_end --stall "${PSET_STALL:-10m}"
+  kill -KILL $! 2>/dev/null || true
+}
+
+give_back() { # the nodes. Only a script can give Slurm a status, so a success is requeued for that
+  if goes_again || [[ -e $shared/succeeded ]]; then scontrol requeue "$job" && return; fi
+  ! look || scancel "$job" || true
+}
+
+look() { # sets `nodes` to those that Slurm has left to this job, if it answers; fails once the job is over
   local now
+  nodes=
   now=$(squeue --noheader --jobs "$job" --Format 'State: ,RestartCnt: ,NodeList: ') || return 0
   [[ $now =~ ^(RUNNING|SUSPENDED)\ $restarts\  ]] || return 1
-  now=$(scontrol show hostnames "$(awk '{ print $3 }' <<<"$now" | paste -sd ,)") || return 0
-  ! grep -qxF "$home" <<<"$now" || return 0
-  [[ $(pset status --json) != *'"state":"ending"'* ]] || return 0 # results are being written
-  end_in "$PSET_DIR" || end_in "$shared" || status=75
-  [[ $end ]] && is_in_grace && return # results may be on their way
-  if goes_again; then scontrol requeue "$job"; else scancel "$job"; fi || true
+  nodes=$(scontrol show hostnames "$(awk '{ print $3 }' <<<"$now" | paste -sd ,)") || true
+}
+
+retire_in_time() { # added nodes, before Slurm kills their daemons along with a program that stays
+  local kill_wait nodes told=
+  trap 'told=$SECONDS' TERM
+  kill_wait=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
+  until [[ $told ]] && ! look; do # SIGTERM may be a mere warning
+    [[ -e /proc/$$ ]] || return 0
+    [[ ! $told ]] || ((SECONDS < told + 2)) || told=
+    sleep 1 || true
+  done
+  while ((SECONDS < told + kill_wait - 3)); do sleep 0.2 || true; done
+  retire_added || true
+}
+
+retire_added() { # not a node that the first job has too, where our daemon never got the port
+  pset retire --force "$(cd "$shared" && grep -l 'listening on' psetd-*.log | sed 's/^psetd-//; s/\.log$//' | paste -sd ,)"
 }
 
 epilog() { # after the daemon, however that ends
@@ -82,6 +138,7 @@ save() {
 choose() ( # a log and its archive go together, so one link picks both
   cd "$shared" && [[ -e saved.$SLURMD_NODENAME/log ]] || return
   ln -sf saved/{log,archive} .
+  ln -sT "saved.$SLURMD_NODENAME" saved 2>/dev/null || true # Slurm may not leave time to read long logs
   # Other nodes choose at the same time, so whoever moves the link looks again.
   until best=$(longest_history) && [[ saved -ef $best ]]; do ln -sfn "$best" saved || return; done
 )
@@ -109,11 +166,20 @@ end_in() { # whether the job has ended; sets `end` to the line that says so, and
   [[ $end ]]
 }
 
+await_end() { # as end_in; the arguments are for pset wait
+  local given_up
+  if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
+  end=$(pset wait "$@") && status=0 || status=$?
+  given_up=$status
+  [[ $end ]] || end_in "$first" || status=$given_up # this node may have missed the end
+}
+
 ignore_signals() { trap '' TERM HUP INT USR1 USR2 XCPU ALRM; } # to stay as long as the program
 has_started() { while read -r node _; do [[ -e $shared/output-$node.log ]] || return; done <"$shared/hosts"; }
 goes_again() { ((status == 75 && restarts < ${PSET_REQUEUES:-5})); }
 is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
 is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
+is_lost() { [[ $nodes ]] && ! grep -qxF "$1" <<<"$nodes"; }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
 is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link
 
@@ -138,6 +204,7 @@ has_disk || exit 2
 
 export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID
 [[ ! ${SLURM_ARRAY_JOB_ID-} ]] || job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID # not the whole array
+if cat "pset-$SLURM_JOB_ID.$((restarts - 1))/succeeded" 2>/dev/null; then exit 0; fi
 export PSET_JOB=$SLURM_JOB_ID.$restarts
 export PSET_DIR shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
 mkdir -m 700 "$shared"
@@ -193,16 +260,12 @@ if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
 
 {
   "${step[@]}" --task-epilog="$shared/drain" "${runner[@]}" "${@:2}" || has_started || aborted=yes
-  [[ -d $1 ]] && exec pset retire --force "$nodes" &>/dev/null
+  [[ ! -d $1 ]] || { retire_added &>/dev/null; exit; }
   [[ ! ${aborted-} ]] || exec pset end --status 75 --reason 'srun could not start every task' &>/dev/null
-  pset end --by-exits &>/dev/null
+  pset end --by-exits --patience 8760h &>/dev/null # a stall is for pset wait to judge
 } &
 program=$!
-end=$(pset wait --stall "${PSET_STALL:-10m}") && status=0 || status=$?
-if [[ ! $end ]]; then # this node may have missed the end
-  given_up=$status
-  end_in "$first" || status=$given_up
-fi
+await_end --stall "${PSET_STALL:-10m}"
 if [[ $end ]]; then
   echo "$end"
   timeout "${PSET_GRACE:-30}" tail --pid $program -s 0.1 -f /dev/null || true # results may be on their way

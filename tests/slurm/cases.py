@@ -142,6 +142,53 @@ def test_added_nodes_that_are_cancelled_leave_the_roster(submit):
     job.await_status(r"needs 3 of 4.*spares left +4")
 
 
+def test_added_nodes_leave_the_roster_though_slurm_has_to_kill_their_program(submit):
+    job = submit("-w nid00[1-2]", "job.sbatch", "four.toml", *WORKER, tasks=2)
+    job.await_status("needs 2 of 2")
+    more = submit("-w nid00[4-5]", "add-nodes.sbatch", job.state(), "sh", "-c",
+                  'trap "" TERM; exec "$@"', "sh", *MEMBER, "", tasks=2)
+    job.await_status(r"needs 3 of 4.*spares left +4")
+    run("scancel", more.id)
+    job.await_status("running.*needs 2 of 2")
+
+
+def test_a_cancelled_added_job_leaves_alone_a_node_that_the_first_job_has_too(submit):
+    job = submit("-w nid00[1-3]", "job.sbatch", "three.toml", *WORKER, tasks=1)
+    job.await_status("needs 2 of 3")
+    more = submit("-w nid00[3-4]", "add-nodes.sbatch", job.state(), *WORKER, tasks=1)
+    job.await_status(r"needs 3 of 4.*spares left +1")
+    run("scancel", more.id)
+    eventually(lambda: not run("squeue", "--noheader", "--jobs", more.id))
+    job.await_status("running.*needs 2 of 3")
+    assert "coupled@2" not in job.pset("log")
+
+
+def test_a_log_is_linked_though_it_takes_longer_to_read_than_slurm_allows(submit):
+    (slow := Path("/run/slurm/slow-log/pset")).parent.mkdir(exist_ok=True)
+    slow.write_text(f'#!/bin/sh\n[ "$1" != log ] || sleep 20\nexec {shutil.which("pset")} "$@"\n')
+    slow.chmod(0o755)
+    job = submit("-w nid00[1-3]", "job.sbatch", "three.toml", *WORKER, tasks=1,
+                 PATH=f"{slow.parent}:{os.environ['PATH']}")
+    job.await_status("needs 2 of 3")
+    run("scancel", job.id)
+    eventually(lambda: not run("squeue", "--noheader"))
+    assert job.history()
+
+
+def test_a_vacancy_on_added_nodes_is_a_stall_though_the_first_tasks_have_all_exited(submit):
+    job = submit("-w nid00[1-3]", "job.sbatch", "three.toml", "sh", "-c",
+                 'echo $$ >pid-$SLURM_JOB_ID-$SLURM_PROCID; exec "$@"', "sh", *LEAVER, tasks=1,
+                 PSET_STALL="20s", PSET_REQUEUES="0")
+    eventually(lambda: list(job.folder.glob("met-1-*")))
+    submit("-w nid00[4-6]", "add-nodes.sbatch", job.state(), *LEAVER, tasks=1)
+    job.await_status(r"spares left +3")
+    for rank in range(3):
+        job.kill_rank(rank)
+    job.await_status(r"spares left +0")
+    reboot("nid005")
+    assert job.exit_status() == 75
+
+
 def test_only_the_member_of_an_array_that_asks_for_it_is_requeued(submit):
     program = """echo $SLURM_ARRAY_TASK_ID >>starts
                  [ $SLURM_ARRAY_TASK_ID = 1 ] || [ "$SLURM_RESTART_COUNT" ] && exec pset end
@@ -187,12 +234,48 @@ def test_a_job_stays_finished_though_a_node_has_missed_the_end(default_kill_wait
     assert (job.exit_status(), job.restarts()) == (0, 0)
 
 
+def pset_on(node, job, *words):
+    slurmd = Path(f"/run/slurm/slurmd-{node}.pid").read_text().strip()
+    return run("nsenter", "-m", "-n", "-t", slurmd, "pset", *words, "--dir", job.state() / "local",
+               check=False)
+
+
 def end_without_first_node(job):
     job.await_status(r"spares left +2")
     power_off("nid001")
-    slurmd = Path("/run/slurm/slurmd-nid002.pid").read_text().strip()
-    eventually(lambda: "has ended" in run("nsenter", "-m", "-n", "-t", slurmd, "pset", "end",
-                                          "--dir", job.state() / "local", check=False))
+    eventually(lambda: "has ended" in pset_on("nid002", job, "end"))
+
+
+# It leaves once there is a file "go".
+LEAVER = [sys.executable, "-c", """
+import os, pset, time
+me = pset.attach()
+try:
+    met = me.rebuild("coupled")
+    while not os.path.exists("go"):
+        open(f"met-{met.set.version}-{me.id}", "w").close()
+        time.sleep(0.05)
+        if me.check(met.set) is not pset.State.UNCHANGED:
+            met = me.rebuild("coupled")
+    me.leave()
+except pset.Ended:
+    pass
+"""]
+
+
+@pytest.mark.parametrize("stalls", [False, True])
+def test_a_job_whose_first_node_is_retired_still_ends(submit, stalls):
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *LEAVER, tasks=2, PSET_STALL="5s",
+                 PSET_REQUEUES="0", PSET_GRACE="1")
+    job.await_status(r"spares left +2")
+    job.pset("drain", "nid001")
+    job.pset("retire", "nid001")
+    eventually(lambda: len(list(job.folder.glob("met-2-*"))) == 4)
+    if stalls:
+        pset_on("nid002", job, "drain", "--force", "nid003")
+    else:
+        (job.folder / "go").touch()
+    assert job.exit_status() == (75 if stalls else 0)
 
 
 def test_a_job_that_finishes_without_its_first_node_gives_back_the_others(submit):
@@ -327,6 +410,18 @@ def test_mpi_with_no_spare_left_is_requeued_and_resumes(submit, model):
     finish(job)
     assert "has had a vacant rank for 2s" in job.output()
     assert job.state(restarts=1).exists()
+
+
+def test_a_job_with_a_spare_outlives_its_first_node_and_slurm_gets_its_status(submit, model):
+    job = submit("-N 4", "job.sbatch", "--mpi", "three.toml", model, tasks=1, PSET_GRACE="1")
+    first, second = job.await_output(r"on (nid\d+) (nid\d+) nid\d+\nmodel: checkpoint")
+    reboot(first)
+    eventually(lambda: "needs 2 of 3" in pset_on(second, job, "status") or job.restarts())
+    assert job.restarts() == 0
+    (job.folder / "finish").touch()
+    assert job.exit_status() == 0 and not job.state(restarts=1).exists()
+    assert any("every step was done once" in path.read_text()
+               for path in job.state().glob("output-*.log"))
 
 
 def test_the_history_survives_the_first_node_and_the_job_resumes(submit, model):
