@@ -125,9 +125,9 @@ TEST_F(Checker, ExcusesALateRefusalOnlyByTheTimeThatItsCallerHadNoCore) {
   fault(FaultKind::kCut, {1, 2}, 10, 18);
   Call& call = latest(1, 0, 13, 2.8);
   call.status = PSET_NO_QUORUM;
-  call.starved = std::chrono::milliseconds(1210);
+  call.starved = std::chrono::milliseconds(1310);
   EXPECT_THAT(broken(), IsEmpty());
-  last(Op::kLatest, 1).starved = std::chrono::milliseconds(1190);
+  last(Op::kLatest, 1).starved = std::chrono::milliseconds(1290);
   EXPECT_THAT(broken(), ElementsAre("minority_refuses"));
 }
 

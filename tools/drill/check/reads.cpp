@@ -4,8 +4,6 @@ namespace pset::drill {
 namespace {
 
 constexpr Nanos kProbeEvery = std::chrono::milliseconds(250);
-// A host that gets its core back has other calls to start and collect before it sees a refusal.
-constexpr Nanos kHostsTurn = std::chrono::milliseconds(100);
 
 // Returns the epoch that the call shows the process to have reached.
 uint64_t check_step(const Evidence& evidence, const Call& call, uint32_t slot, uint64_t mark,
@@ -58,7 +56,7 @@ void check_minority(const Evidence& evidence, const Call& call, Findings& findin
     findings.add("minority_refuses", "slot {}'s {} at {} succeeded in a minority", call.slot, what,
                  evidence.when(call.begin));
   }
-  const Nanos due = call.begin + std::max(kRefusalLimit, kRefusalReady + call.starved + kHostsTurn);
+  const Nanos due = call.begin + std::max(kRefusalLimit, kRefusalReady + call.starved);
   if (call.end > due && minority.covers(call.begin - skew, due + skew) &&
       !evidence.timeline.slot(call.slot).frozen.touches(call.begin - skew, call.end + skew)) {
     findings.add("minority_refuses",
