@@ -108,6 +108,14 @@ Version View::last_version(std::string_view name) const {
   return found ? found->last->id.version : Version();
 }
 
+Result<> View::check_current(const SetName& set) const {
+  if (!find(set.name)) return fail(PSET_CONFLICT, "{} has been deleted", set.name);
+  const Version last = last_version(set.name);
+  if (set.version == last) return {};
+  return fail(PSET_CONFLICT, "{} is at version {}, not {}", set.name, last.value,
+              set.version.value);
+}
+
 Version View::next_version(std::string_view name) const {
   return std::max(last_version(name), floor_).next();
 }

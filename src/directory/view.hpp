@@ -24,6 +24,8 @@ class View {
   [[nodiscard]] Version last_version(std::string_view name) const;
   // The one that it gets next: one more, unless versions have been skipped since.
   [[nodiscard]] Version next_version(std::string_view name) const;
+  // PSET_CONFLICT if the set has been deleted, or is at another version.
+  [[nodiscard]] Result<> check_current(const SetName& set) const;
   // The entry that made its last version.
   [[nodiscard]] Index last_index(std::string_view name) const;
   // How many meetings have held on the set's current version.

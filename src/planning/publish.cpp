@@ -92,10 +92,7 @@ class Publisher {
     if (set.version == Version()) {
       return fail(PSET_BAD_ARGUMENT, "{}: versions count from 1", to_string(set));
     }
-    if (!view.find(set.name)) return fail(PSET_CONFLICT, "{} has been deleted", set.name);
-    if (set.version == last) return {};
-    return fail(PSET_CONFLICT, "{} is at version {}, not {}", set.name, last.value,
-                set.version.value);
+    return view.check_current(set);
   }
 
   Result<> check_members(const Edit& edit) {

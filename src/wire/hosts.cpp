@@ -118,6 +118,11 @@ std::string place_of(const ListedHost& host) {
   return place;
 }
 
+// Quotes, semicolons and byte order marks come from spreadsheets, and from files that were joined.
+bool may_be_in_a_name(char letter) {
+  return letter > ' ' && letter <= '~' && std::string_view("/;\"'").find(letter) == kNowhere;
+}
+
 // Ports below this need privileges, and MPICH writes a number of processes in the same place.
 constexpr uint16_t kLowestPort = 1024;
 
@@ -302,7 +307,7 @@ Result<ListedHost> parse_host(std::string_view text, uint16_t default_port) {
   text.remove_prefix(text.rfind('@') + 1);  // Open MPI's USER@HOST
   const std::string host(text.substr(0, text.find(':')));
   if (host.empty() || host.starts_with('^') || written.starts_with('^') ||
-      written.find('/') != kNowhere) {
+      !std::ranges::all_of(written, may_be_in_a_name)) {
     return fail(PSET_BAD_ARGUMENT, "{:?} is not a host's name", written);
   }
   if (host == text) return ListedHost{host, host, default_port, host};

@@ -81,3 +81,19 @@ def test_bad_input_is_named(names, racks, complaint):
     result = hosts(names, racks=racks)
     assert (result.returncode, result.stdout) == (2, "")
     assert complaint in result.stderr
+
+
+@pytest.mark.parametrize("text", ['"n1"\n', "n1;a\n", "n1\n\ufeffn2\n"])
+def test_what_a_spreadsheet_adds_is_no_part_of_a_name(text):
+    result = run_pset("hosts", "--file", "/dev/stdin", input=text)
+    assert result.returncode == 2 and "is not a host's name" in result.stderr
+
+
+def test_no_line_of_addresses_is_passed_over_in_silence():
+    def with_addresses(text):
+        return run_pset("hosts", "n1.site", "--addresses", "/dev/stdin", input=text)
+
+    assert with_addresses("N1 127.0.0.5\n").stdout == "n1.site address=127.0.0.5\n"
+    assert "for any of these hosts" in with_addresses("127.0.0.5 n1\n").stderr
+    twice = with_addresses("n1 127.0.0.5\nn1 127.0.0.6\n")
+    assert twice.returncode == 2 and ":2: n1 has the address 127.0.0.5" in twice.stderr

@@ -155,3 +155,17 @@ def test_numbers_are_decimal_and_an_empty_dir_is_not_the_default(cluster):
     for words in ("top --count -1", "end --status 0x10", "retire 01"):
         assert cluster.pset(*words.split()).returncode == 2, words
     assert cluster.json("end", "--status", "010")["status"] == 10
+
+
+def test_a_change_that_is_repeated_with_its_versions_conflicts(job):
+    job.json("publish", "create", "a", "coupled/0-1")
+    for words in "remove a@1 a/1", "delete a@2":
+        job.json("publish", *words.split())
+        again = job.pset("publish", "--json", *words.split())
+        assert again.returncode == 1 and "conflict" in again.stdout.lower()
+
+
+def test_the_ranks_of_a_set_that_is_made_anew_are_not_the_old_ones(job):
+    job.json("publish", "create", "x", "coupled/0")
+    done = job.pset("publish", *"delete x create x coupled/1 create y x/0".split())
+    assert done.returncode == 2 and "has no ranks yet" in done.stderr

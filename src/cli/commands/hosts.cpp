@@ -24,10 +24,16 @@ HostList read_list(const HostsOptions& options) {
   return must(parse_hosts_file(fmt::to_string(fmt::join(names, "\n")), "the host list"));
 }
 
+const std::string* find_host(const ByHost& table, const std::string& host) {
+  auto found = table.find(lowered(host));
+  if (found == table.end()) found = table.find(lowered(without_domain(host)));
+  return found == table.end() ? nullptr : &found->second;
+}
+
 void add_racks(HostList& hosts, const std::string& path) {
   const ByHost racks = read_racks(path);
   for (ListedHost& host : hosts) {
-    if (const auto rack = racks.find(host.host); rack != racks.end()) host.rack = rack->second;
+    if (const std::string* rack = find_host(racks, host.host)) host.rack = *rack;
   }
   if (const size_t rackless = std::ranges::count(hosts, "", &ListedHost::rack); rackless > 0) {
     progress(fmt::format("{} has no rack for {} of {} hosts", path, rackless, hosts.size()));
@@ -36,11 +42,14 @@ void add_racks(HostList& hosts, const std::string& path) {
 
 void add_addresses(HostList& hosts, const std::string& path) {
   const ByHost addresses = read_addresses(path);
+  bool any = false;
   for (ListedHost& host : hosts) {
-    if (const auto given = addresses.find(host.host); given != addresses.end()) {
-      host.address = given->second;
+    if (const std::string* given = find_host(addresses, host.host)) {
+      host.address = *given;
+      any = true;
     }
   }
+  if (!any) progress(fmt::format("{} has no line HOST ADDRESS for any of these hosts", path));
 }
 
 void resolve_all(HostList& hosts) {

@@ -90,6 +90,16 @@ class ChangeBuilder {
   ChangeBuilder(const pset_view& view, std::optional<pset_repair> repair)
       : view_(view), repair_(repair) {}
 
+  // A change that names an old version conflicts, whatever else is wrong with it by now.
+  void add(const std::vector<Clause>& clauses) {
+    for (const Clause& clause : clauses) {
+      const Version version = clause.set.version;
+      if (version != Version() && version <= view_.view->last_version(clause.set.name))
+        must(view_.view->check_current(clause.set));
+    }
+    for (const Clause& clause : clauses) add(clause);
+  }
+
   void add(const Clause& clause) {
     switch (clause.kind) {
       case EditKind::kCreate:
@@ -211,6 +221,9 @@ class ChangeBuilder {
       if (std::ranges::count(ids, PSET_ANY_SPARE) == 0) return ids;
       throw Failure(PSET_BAD_ARGUMENT, "there is no process {}", PSET_ANY_SPARE);
     }
+    if (created_.contains(item.substr(0, slash))) {
+      throw Failure(PSET_BAD_ARGUMENT, "{}: a set that this change creates has no ranks yet", item);
+    }
     const SetHandle set = set_in(view_, item.substr(0, slash));
     std::vector<uint32_t> ids;
     for (const uint32_t rank : expand(must(parse_ranges(item.substr(slash + 1))))) {
@@ -245,12 +258,12 @@ int publish(const Context& context, const PublishOptions& options) {
     // A bad edit must fail before the wait. A restart during it makes these versions old.
     const ViewHandle early = observer.latest();
     ChangeBuilder trial(*early, repair_named(options.on_failure));
-    for (const Clause& clause : clauses) trial.add(clause);
+    trial.add(clauses);
     options.move.await_checkpoint(context.dir);
   }
   const ViewHandle before = observer.latest();
   ChangeBuilder builder(*before, repair_named(options.on_failure));
-  for (const Clause& clause : clauses) builder.add(clause);
+  builder.add(clauses);
   const ViewHandle after = observer.publish(builder.change());
   if (!after) throw builder.doubt();
 

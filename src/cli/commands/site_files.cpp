@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/files.hpp"
+#include "base/host_name.hpp"
 #include "cli/failure.hpp"
 #include "wire/hosts.hpp"
 
@@ -80,7 +81,7 @@ void read_lines(const fs::path& path, const Visitor& visit, int depth = 0) {
 ByHost read_racks(const std::string& path) {
   ByHost racks;
   const auto add = [&](const std::string& hosts, const std::string& rack) {
-    for (const std::string& host : must(expand_hosts(hosts))) racks.emplace(host, rack);
+    for (const std::string& host : must(expand_hosts(hosts))) racks.emplace(lowered(host), rack);
   };
   read_lines(path, [&](const Line& line) {
     if (line.is_plain()) {
@@ -108,7 +109,11 @@ ByHost read_addresses(const std::string& path) {
     if (theirs.size() < hosts.size()) {
       throw Failure(PSET_BAD_ARGUMENT, "there are fewer addresses than hosts");
     }
-    for (size_t at = 0; at < hosts.size(); ++at) addresses.emplace(hosts[at], theirs[at]);
+    for (size_t at = 0; at < hosts.size(); ++at) {
+      const auto known = addresses.emplace(lowered(hosts[at]), theirs[at]).first;
+      if (line.is_plain() && known->second != theirs[at])
+        throw Failure(PSET_BAD_ARGUMENT, "{} has the address {} already", hosts[at], known->second);
+    }
   });
   return addresses;
 }

@@ -7,7 +7,7 @@
 
 namespace pset::cli {
 
-using ByHost = std::unordered_map<std::string, std::string>;
+using ByHost = std::unordered_map<std::string, std::string>;  // in lower case
 
 // Lines of `HOSTS RACK`, Slurm's topology.conf, or the output of `scontrol show topology`. A host
 // in two racks belongs to the first.
