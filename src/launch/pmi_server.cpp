@@ -7,6 +7,12 @@
 namespace pset::launch {
 namespace {
 
+// A rank that opens a session before any world asks whether all do so. The others are then in
+// MPI_Init's first barrier, so the question is a fence that they sit out.
+constexpr std::string_view kAskingKey = "pset.asking";
+constexpr std::string_view kAllAsk = "cmd=pset_sessions all=1\n";
+constexpr std::string_view kSomeAsk = "cmd=pset_sessions all=0\n";
+
 // Cuts off and returns what comes before the first `mark`, or else everything.
 std::string_view cut(std::string_view& text, char mark) {
   const std::string_view head = text.substr(0, text.find(mark));
@@ -73,6 +79,10 @@ PmiServer::Answer PmiServer::serve_v1(const LocalRank& rank, std::string_view li
                                                           : "cmd=put_result rc=-1 msg=no_key\n"};
   }
   if (command == "barrier_in") return enter_barrier(rank.rank, "cmd=barrier_out rc=0\n");
+  if (command == "pset_session") {
+    unshared_ += fmt::format("{}\n", kAskingKey);
+    return enter_barrier(rank.rank, std::string(kAllAsk));
+  }
   if (command == "init") {
     const std::string_view version = field(line, "pmi_version");
     const auto reply = [&](int code) {
@@ -97,6 +107,7 @@ PmiServer::Answer PmiServer::serve_v1(const LocalRank& rank, std::string_view li
   if (command == "abort") return {"", RankAborted{rank.rank, status_in(field(line, "exitcode"))}};
   // From pset-preload.so. The rank goes on, but has lost messages.
   if (command == "pset_disconnected") return {"", RankAborted{rank.rank, 1, true, true}};
+  if (command == "pset_unsent") return {"", LastMessageLost{rank.rank}};
   // A spawn is many lines for each of its programs, and only the last program's are answered.
   if (line.starts_with("totspawns=")) spawns_[rank.rank].total = field(line, "totspawns");
   if (line.starts_with("spawnssofar=")) spawns_[rank.rank].so_far = field(line, "spawnssofar");
@@ -112,6 +123,7 @@ void PmiServer::learn(std::string_view part) {
     std::string_view line = cut(part, '\n');
     const std::string_view key = cut(line, ' ');
     values_[key] = line;
+    if (key == kAskingKey) ++asking_;
   }
 }
 
@@ -134,17 +146,38 @@ std::optional<std::string_view> PmiServer::get(std::string_view key) const {
 PmiServer::Answer PmiServer::enter_barrier(uint32_t rank, std::string reply) {
   Answer answer{.is_in_barrier = true};
   in_barrier_[rank] = std::move(reply);
-  if (in_barrier_.size() == world_.local.size()) {
-    in_fences_.push_back(std::exchange(in_barrier_, {}));
-    answer.event = FenceEntered{std::exchange(unshared_, {})};
-  }
+  answer.event = take_full_barrier();
   return answer;
+}
+
+std::optional<FenceEntered> PmiServer::take_full_barrier() {
+  if (in_barrier_.size() < world_.local.size()) return std::nullopt;
+  in_fences_.push_back(std::exchange(in_barrier_, {}));
+  return FenceEntered{std::exchange(unshared_, {})};
 }
 
 PmiServer::Replies PmiServer::leave_barrier() {
   Replies replies = std::move(in_fences_.front());
   in_fences_.pop_front();
-  return replies;
+  const size_t asking = std::exchange(asking_, 0);
+  if (asking == 0 || asking == world_.size()) return replies;
+  Replies answers;
+  for (auto& [rank, reply] : replies) {
+    if (reply == kAllAsk) {
+      answers[rank] = kSomeAsk;
+    } else {
+      in_barrier_[rank] = std::move(reply);
+    }
+  }
+  return answers;
+}
+
+bool PmiServer::waits_in_vain(size_t exited) const {
+  if (exited == 0) return false;
+  // With a `thrid`, another thread of the rank may yet put the value.
+  const size_t blocked = std::ranges::count_if(
+      awaited_, [](const auto& one) { return one.second.second["thrid"].empty(); });
+  return !in_barrier_.empty() || (blocked > 0 && blocked + exited >= world_.local.size());
 }
 
 }  // namespace pset::launch

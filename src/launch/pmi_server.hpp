@@ -43,6 +43,10 @@ class PmiServer {
   void learn(std::string_view part);
   // Once the oldest fence is over.
   [[nodiscard]] Replies leave_barrier();
+  // If that fence only answered other nodes' sessions, this node's ranks enter the next at once.
+  [[nodiscard]] std::optional<FenceEntered> take_full_barrier();
+  // Whether a rank waits for what can no longer come, now that so many others have exited.
+  [[nodiscard]] bool waits_in_vain(size_t exited) const;
 
  private:
   struct Spawn {
@@ -68,6 +72,7 @@ class PmiServer {
   std::map<uint32_t, Spawn> spawns_;  // by rank
   Replies in_barrier_;
   std::deque<Replies> in_fences_;
+  size_t asking_ = 0;  // of the world's ranks in the oldest fence, by the parts so far
   std::map<std::string, std::string> node_values_;                        // which no fence carries
   std::multimap<std::string, std::pair<uint32_t, Pmi2Message>> awaited_;  // ranks' requests for one
 };

@@ -32,6 +32,13 @@ struct FenceEntered {
   PSET_FIELDS(bytes)
 };
 
-using ProtocolEvent = std::variant<RankInitialized, RankFinalized, RankAborted, FenceEntered>;
+// A connection of a rank in MPI_Finalize has broken, with bytes that may not have arrived.
+struct LastMessageLost {
+  uint32_t rank = 0;
+  PSET_FIELDS(rank)
+};
+
+using ProtocolEvent =
+    std::variant<RankInitialized, RankFinalized, RankAborted, FenceEntered, LastMessageLost>;
 
 }  // namespace pset::launch

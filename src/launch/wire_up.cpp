@@ -15,6 +15,10 @@ using Kind = Ending::Kind;
 // death that caused it comes before it, and those that the kill causes come after.
 constexpr Duration kAbortLag = std::chrono::milliseconds(150);
 
+// Peers close their connections once the last fence is over, which may be a moment before we hear
+// of that. If it stays open, somebody may be waiting for what was lost.
+constexpr Duration kTimeForLastFence = std::chrono::seconds(3);
+
 WireUp::WireUp(const World& world, std::optional<fence::Client> fence,
                std::unique_ptr<Helper> helper, std::deque<Event>& events)
     : world_(world),
@@ -84,6 +88,7 @@ void WireUp::note_exit(size_t position, bool has_finished) {
     first_out_ = position;
     for (size_t other = 0; other < progress_.size(); ++other) check_not_alone(other);
   }
+  check_no_vain_wait();
   if (finished_.size() == (speaker_ == Speaker::kNone ? 1 : progress_.size()))
     enter_fence(Speaker::kNone, std::to_string(world_.local[position].rank));
 }
@@ -93,7 +98,26 @@ void WireUp::check_not_alone(size_t position) {
     report(Kind::kNoInit, world_.local[*first_out_].rank);
 }
 
+void WireUp::check_no_vain_wait() {
+  if (pmi_.waits_in_vain(finished_.size())) report(Kind::kNoInit, world_.local[*first_out_].rank);
+}
+
+void WireUp::judge_doubts(Time now) {
+  for (auto& [rank, doubt] : doubts_)
+    doubt.lasted += std::min(now - std::exchange(doubt.looked, now), 2 * kTickInterval);
+  std::erase_if(doubts_, [&](const auto& one) {
+    const auto& [rank, doubt] = one;
+    const MpiProgress& own = progress_[position_of(rank)];
+    if (own.stage == Stage::kFinalized || own.finalizations != doubt.progress.finalizations)
+      return true;
+    if (doubt.lasted < kTimeForLastFence) return false;
+    report(Kind::kDisconnected, rank);
+    return true;
+  });
+}
+
 void WireUp::release_aborts(Time now, bool all) {
+  judge_doubts(now);
   for (; !aborts_.empty() && (all || now >= next_release()); aborts_.pop_front()) {
     const Abort& held = aborts_.front();
     events_.emplace_back(
@@ -132,6 +156,7 @@ void WireUp::serve_rank(size_t position) {
     for (const auto& [rank, reply] : answer.late_replies)
       connections_[position_of(rank)].write(reply);
     if (answer.event) handle(Speaker::kPmi, *answer.event);
+    check_no_vain_wait();
   }
   if (connection.unread().size() > PmiServer::kMaxRequestBytes) {
     connection.close();
@@ -195,6 +220,10 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
             aborts_.push_back({kind, aborted.rank, aborted.status, time,
                                aborted.by_library ? kAbortLag : Duration()});
           },
+          [&](LastMessageLost lost) {
+            doubts_.try_emplace(lost.rank,
+                                Doubt{progress_[position_of(lost.rank)], current_time()});
+          },
           [&](const FenceEntered& entered) { enter_fence(speaker, entered.bytes); }},
       event);
 }
@@ -226,6 +255,7 @@ void WireUp::give_next() {
 void WireUp::finish_fence(const fence::Gathered& gathered) {
   const auto speaker = static_cast<Speaker>(parts_.front()[0]);
   parts_.pop_front();
+  doubts_.clear();
   if (speaker == Speaker::kNone) return;
   std::vector<std::string_view> own;
   for (const fence::Part& part : gathered.parts()) {
@@ -258,6 +288,7 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
       connections_[position_of(rank)].write(reply);
   }
   give_next();
+  if (const auto again = pmi_.take_full_barrier()) enter_fence(Speaker::kPmi, again->bytes);
 }
 
 void WireUp::report(Kind kind, uint32_t rank, int status, Duration ago) {

@@ -71,6 +71,14 @@ class WireUp {
     Duration lag{};  // it counts as so much later
   };
 
+  struct Doubt {
+    MpiProgress progress;  // of the rank, as it reported a LastMessageLost
+    Time looked;
+    Duration lasted{};
+  };
+
+  void judge_doubts(Time now);
+  void check_no_vain_wait();
   // All, if one is that rank's.
   void release_aborts_for(uint32_t rank);
   void check_not_alone(size_t position);
@@ -97,6 +105,7 @@ class WireUp {
   std::vector<MpiProgress> progress_;
   std::set<size_t> finished_;
   std::deque<Abort> aborts_;
+  std::map<uint32_t, Doubt> doubts_;  // by rank
   Speaker speaker_ = Speaker::kNone;
   bool held_ = false;
   std::optional<size_t> first_out_;        // of those, the one that ran the fewest MPI programs

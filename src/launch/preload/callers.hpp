@@ -3,9 +3,11 @@
 #pragma once
 
 #include <dlfcn.h>
+#include <sys/socket.h>
 
 #include <cstdlib>
 #include <cstring>
+#include <string_view>
 
 namespace pset::mend {
 
@@ -31,6 +33,14 @@ Function* next_for(const void* caller, const char* name) {
 inline int manager_socket() {
   const char* number = std::getenv("PMI_FD");
   return number == nullptr ? -1 : static_cast<int>(std::strtol(number, nullptr, 10));
+}
+
+inline bool tell_manager(std::string_view line) {
+  // Under Open MPI a wrapper may have closed it, and the number be another's by now.
+  int family = 0;
+  socklen_t size = sizeof family;
+  return ::getsockopt(manager_socket(), SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 &&
+         family == AF_UNIX && ::send(manager_socket(), line.data(), line.size(), MSG_NOSIGNAL) > 0;
 }
 
 // MPICH has reached the part of MPI_Finalize after which its peers close their connections.

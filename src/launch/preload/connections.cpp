@@ -2,6 +2,7 @@
 // it for ever; so does Open MPI 5 during a handshake. Here they tell the launcher, which restarts
 // the world.
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -15,19 +16,13 @@
 namespace pset::mend {
 namespace {
 
-void report_break() {
+void report(std::string_view line) {
   // The MPI library mends its own, and its ranks break connections as they exit after the job's
   // end.
-  if (std::getenv("PSET_IN_PLACE") != nullptr) return;
-  constexpr std::string_view kReport = "cmd=pset_disconnected\n";
-  // Under Open MPI a wrapper may have closed it, and the number be another's by now.
-  int family = 0;
-  socklen_t size = sizeof family;
-  if (::getsockopt(manager_socket(), SOL_SOCKET, SO_DOMAIN, &family, &size) == 0 &&
-      family == AF_UNIX) {
-    ::send(manager_socket(), kReport.data(), kReport.size(), MSG_NOSIGNAL);
-  }
+  if (std::getenv("PSET_IN_PLACE") == nullptr) tell_manager(line);
 }
+
+void report_break() { report("cmd=pset_disconnected\n"); }
 
 // The first fields of ucp_ep_params_t.
 struct EndpointParameters {
@@ -53,6 +48,17 @@ bool has_open_mpi_finalized() {
   return finalized != 0;
 }
 
+// In MPI_Finalize it matters only if the peer still waits for something, which the launcher judges.
+void report_open_mpi_break(bool has_unsent) {
+  if (!has_open_mpi_finalized()) return report_break();
+  if (has_unsent) report("cmd=pset_unsent\n");
+}
+
+bool has_unacknowledged(int socket) {
+  int bytes = 0;
+  return ::ioctl(socket, TIOCOUTQ, &bytes) != 0 || bytes > 0;
+}
+
 using Transfer = ssize_t(int, const iovec*, int);
 
 // Looked up at the start, since a signal handler may call them.
@@ -70,12 +76,14 @@ bool is_in(const void* caller, const char* library) {
   return std::strstr(library_of(caller), library) != nullptr;
 }
 
-// Open MPI's TCP component uses these calls only once a connection has been agreed on.
-ssize_t check_transfer(const void* caller, ssize_t count) {
+// Open MPI's TCP component uses these calls only once a connection has been agreed on. Open MPI 5
+// itself aborts at a break, until MPI_Finalize.
+ssize_t check_transfer(const void* caller, int socket, bool writes, ssize_t count) {
   if (count >= 0) return count;
   const int error = errno;
-  if (is_break(error) && is_in(caller, "/mca_btl_tcp.so") && !has_open_mpi_finalized()) {
-    report_break();
+  if (is_break(error) && (is_in(caller, "/mca_btl_tcp.so") ||
+                          (is_in(caller, "/libopen-pal.so") && has_open_mpi_finalized()))) {
+    report_open_mpi_break(writes || has_unacknowledged(socket));
   }
   errno = error;
   return count;
@@ -87,8 +95,8 @@ ssize_t check_transfer(const void* caller, ssize_t count) {
 void check_handshake(const void* caller, int socket) {
   const int error = errno;
   if (is_break(error) && (is_in(caller, "/mca_btl_tcp.so") || is_in(caller, "/libopen-pal.so")) &&
-      (::fcntl(socket, F_GETFL) & O_NONBLOCK) != 0 && !has_open_mpi_finalized()) {
-    report_break();
+      (::fcntl(socket, F_GETFL) & O_NONBLOCK) != 0) {
+    report_open_mpi_break(true);
   }
   errno = error;
 }
@@ -113,12 +121,12 @@ extern "C" [[gnu::visibility("default")]] signed char ucp_ep_create(
 // Another library's constructor may call these before ours has run.
 extern "C" [[gnu::visibility("default")]] ssize_t readv(int file, const iovec* parts, int count) {
   if (kReadv == nullptr) return ::syscall(SYS_readv, file, parts, count);
-  return check_transfer(__builtin_return_address(0), kReadv(file, parts, count));
+  return check_transfer(__builtin_return_address(0), file, false, kReadv(file, parts, count));
 }
 
 extern "C" [[gnu::visibility("default")]] ssize_t writev(int file, const iovec* parts, int count) {
   if (kWritev == nullptr) return ::syscall(SYS_writev, file, parts, count);
-  return check_transfer(__builtin_return_address(0), kWritev(file, parts, count));
+  return check_transfer(__builtin_return_address(0), file, true, kWritev(file, parts, count));
 }
 
 extern "C" [[gnu::visibility("default")]] ssize_t recv(int socket, void* bytes, size_t size,
@@ -135,8 +143,8 @@ extern "C" [[gnu::visibility("default")]] int getsockopt(int socket, int level, 
   const auto result = static_cast<int>(::syscall(SYS_getsockopt, socket, level, name, value, size));
   if (result == 0 && level == SOL_SOCKET && name == SO_ERROR &&
       is_in(__builtin_return_address(0), "/mca_btl_tcp.so") &&
-      is_break(*static_cast<const int*>(value)) && !has_open_mpi_finalized()) {
-    report_break();
+      is_break(*static_cast<const int*>(value))) {
+    report_open_mpi_break(true);
   }
   return result;
 }

@@ -1,11 +1,14 @@
 // MPI Sessions: each set that lies within the world is a process set, `pset://NAME`. Neither Open
 // MPI 5.0 nor MPICH can take those from a process manager, so the calls about them end here.
+#include <unistd.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
 
+#include "callers.hpp"
 #include "launcher.hpp"
 #include "mpi_symbols.hpp"
 #include "world_sets.hpp"
@@ -55,6 +58,19 @@ void check_size(Handle session) {
   call("PMPI_Group_free", &all);
 }
 
+// MPICH hangs if some ranks begin with a session and others with MPI_Init, under any launcher.
+void refuse_mixed_beginnings() {
+  if (!tell_manager("cmd=pset_session\n")) return;
+  char answer = 0;
+  for (char next = 0; TEMP_FAILURE_RETRY(::read(manager_socket(), &next, 1)) == 1 && next != '\n';)
+    answer = next;
+  if (answer != '0') return;
+  ::dprintf(STDERR_FILENO,
+            "pset: only some ranks open a session before MPI_Init, and MPICH would hang; call "
+            "MPI_Init first\n");
+  ::_exit(1);
+}
+
 // A barrier of all the world's ranks, on a new communicator.
 int meet(Handle session, Handle info, Handle error_handler) {
   Handle all = 0;
@@ -82,6 +98,7 @@ int PMPI_Session_init(Handle info, Handle error_handler, void* session) {
   const int error = call(__func__, info, error_handler, session);
   if (error == 0) check_size(read_handle(session));
   if (error != 0 || ++open_sessions > 1 || is_open_mpi() || has_world()) return error;
+  refuse_mixed_beginnings();
   return meet(read_handle(session), info, error_handler);
 }
 

@@ -117,8 +117,6 @@ def test_an_abort_just_after_an_interface_has_gone_down_restarts_the_world(start
     eventually(lambda: "restarting" in world.errors.read_text(), 20)
 
 
-@pytest.mark.xfail(reason="breaks are not reported once a rank has entered MPI_Finalize",
-                   match="last_message.* never held")
 def test_a_reset_of_a_ranks_last_message_restarts_the_world(start_world, request, tmp_path):
     if ran_in_own_network(request, "nft 'add table ip t; add chain ip t c { type filter hook input "
                                    "priority 0; }; add rule ip t c ip protocol tcp "

@@ -66,13 +66,12 @@ def test_some_ranks_may_close_a_session_after_mpi_finalize(start, sessions):
     assert output_of(start(sessions, "after_world")) == []
 
 
-def test_some_ranks_may_open_a_session_before_mpi_init(start, sessions, request):
+def test_a_session_of_some_ranks_before_mpi_init_works_or_is_refused(start, sessions, request):
     world = start(sessions, "before_world")
-    if "mpich" in request.node.name:
-        request.applymarker(pytest.mark.xfail(reason="they wait for the other ranks' sessions",
-                                              raises=subprocess.TimeoutExpired))
-        world.run.wait(10)
-    assert output_of(world) == []
+    if "mpich" in request.node.name:  # it hangs under its own mpiexec
+        assert world.status() == 1 and "call MPI_Init first" in world.errors.read_text()
+    else:
+        assert output_of(world) == []
 
 
 def test_communicators_with_one_tag_keep_their_messages_apart(start, sessions):

@@ -50,6 +50,18 @@ def test_a_world_that_a_node_was_too_slow_for_does_not_come_back(start_world):
     assert world.output.read_text().split() == ["1", "3"]
 
 
+@pytest.mark.parametrize("wait", [
+    PMI_BARRIER,
+    "printf '37    cmd=info-getnodeattr;key=k;wait=TRUE;' >&$PMI_FD; read -r _ <&$PMI_FD"],
+    ids=["barrier", "value"])
+def test_a_wait_for_a_neighbour_that_has_finished_ends_the_job(start_world, wait):
+    script = f"""{PMI_INIT}; {PMI_BARRIER}; [ $PSET_WORLD_RANK = 0 ] || {{ {wait}; }}
+        echo cmd=finalize >&$PMI_FD; read -r _ <&$PMI_FD"""
+    world = start_world("--nodes", 1, layout='[[set]]\nname = "all"\nranks = "0-1"\n',
+                        program=["bash", "-c", script])
+    assert world.status() == 1 and "where other ranks wait for it" in world.errors.read_text()
+
+
 def test_no_rank_passes_a_barrier_that_a_killed_peer_never_entered(start_world):
     world = start_world("--nodes", 2, "--grace", "1s", program=["bash", "-c", f"""trap "" TERM
         {PMI_INIT}; echo began; [ $PSET_WORLD_RANK = 5 ] && sleep 600
