@@ -113,7 +113,8 @@ void AddressBook::reply() {
     question.reply(known == addresses_.end() ? std::nullopt : std::optional(known->second));
     return true;
   });
-  if (questions_.empty() || due_ || latest_) return;
+  // A smaller set can meet before the launchers' has all its ranks, and so its first version.
+  if (questions_.empty() || version_ == 0 || due_ || latest_) return;
   pset_request* request = nullptr;
   pset_latest_start(observer_.get(), PSET_FOREVER, &request);
   latest_.reset(request);
