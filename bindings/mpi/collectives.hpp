@@ -33,7 +33,7 @@ class Collective {
   int error_ = MPI_SUCCESS;
 };
 
-// `comm` is MPI_COMM_NULL for a call that has none yet.
+// `comm` is MPI_COMM_NULL for a call that has none yet, or that is on a file.
 template <typename Call>
 int follow(MPI_Comm comm, Call call) {
   if (Collective::current != nullptr) return call();  // MPI_Bcast may lead to PMPI_Bcast

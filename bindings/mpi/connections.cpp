@@ -21,10 +21,10 @@ extern "C" int ompi_errhandler_proc_failed_internal(void* process, int cause, bo
 namespace pset::mpi {
 namespace {
 
-constexpr int kUnreachable = -12;  // OPAL_ERR_UNREACH
 // Fewer unanswered tries in a row may be mere packet loss.
 constexpr int kSilentTries = 4;
 constexpr Timeout kTimeToAnswer{1000};
+constexpr Timeout kSurveyInterval{500};  // each costs a system call for every connection
 
 // Open MPI's mca_btl_tcp_endpoint_t, after its list item.
 struct Connection {
@@ -50,11 +50,19 @@ struct Doubt {
   Clock::time_point broken_at = Clock::time_point::max();
 };
 
+struct Silence {
+  int tries = 0;  // as last seen
+  Clock::time_point since;
+};
+
 std::mutex mutex;
+auto& silences = lasting<std::unordered_map<Connection*, Silence>>();
+Clock::time_point next_survey;
 auto& doubts = lasting<std::unordered_map<Connection*, Doubt>>();
 auto& by_rank = lasting<std::unordered_map<int, std::vector<Connection*>>>();
 auto& closing = lasting<std::unordered_multiset<Connection*>>();  // `socket` may be another's
 auto& disconnected = lasting<std::vector<Connection*>>();
+auto& of_failed_ranks = lasting<std::unordered_set<Connection*>>();
 thread_local const void* last_closed = nullptr;
 thread_local const void* sending_to = nullptr;  // an endpoint
 thread_local bool is_writing = false;
@@ -95,6 +103,26 @@ void doubt_silent_connections(const std::vector<int>& members) {
   }
 }
 
+void doubt_mute_connections(Clock::time_point excused_until, Timeout limit) {
+  const std::scoped_lock lock(mutex);
+  const Clock::time_point now = Clock::now();
+  if (now < next_survey) return;
+  next_survey = now + kSurveyInterval;
+  const auto earlier = std::exchange(silences, {});
+  for (const auto& [rank, connections] : by_rank) {
+    for (Connection* connection : connections) {
+      const int tries = unanswered_tries(connection);
+      if (tries == 0) continue;
+      const auto last = earlier.find(connection);
+      const bool goes_on = last != earlier.end() && last->second.tries <= tries;
+      const Clock::time_point since = std::max(goes_on ? last->second.since : now, excused_until);
+      silences[connection] = {tries, since};
+      if (tries >= kSilentTries && now - since >= limit)
+        doubts.try_emplace(connection, Doubt{tries});
+    }
+  }
+}
+
 void break_connections_silent_after(Clock::time_point in_touch_since) {
   const std::scoped_lock lock(mutex);
   const Clock::time_point now = Clock::now();
@@ -130,11 +158,19 @@ void disconnect(int rank) {
   if (!found) return;
   for (Connection* connection : found.mapped()) {
     disconnected.push_back(connection);
+    of_failed_ranks.insert(connection);
     if (connection->socket < 0 || closing.contains(connection)) continue;
     const linger drop_unsent{.l_onoff = 1, .l_linger = 0};
     ::setsockopt(connection->socket, SOL_SOCKET, SO_LINGER, &drop_unsent, sizeof drop_unsent);
     ::shutdown(connection->socket, SHUT_RDWR);
   }
+}
+
+bool is_closed_for_good(void* endpoint) {
+  Connection* const connection = &after_list_item<Connection>(endpoint);
+  const std::scoped_lock lock(mutex);
+  return of_failed_ranks.contains(connection) && connection->socket < 0 &&
+         !closing.contains(connection);
 }
 
 void free_closed_connections() {
@@ -176,6 +212,7 @@ int mca_btl_tcp_proc_remove(void* tcp_peer, void* endpoint) {
     std::erase(by_rank[peer_of(tcp_peer).rank()], connection);
     std::erase(disconnected, connection);
     doubts.erase(connection);
+    of_failed_ranks.erase(connection);
   }
   return remove(tcp_peer, endpoint);
 }

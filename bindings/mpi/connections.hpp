@@ -8,9 +8,13 @@
 
 namespace pset::mpi {
 
+constexpr int kUnreachable = -12;  // OPAL_ERR_UNREACH
+
 // For a rank of MPI_COMM_WORLD that has just been marked as failed.
 void disconnect(int rank);
 
+// Whether that is the TCP connection to such a rank, and nothing more can come from it.
+bool is_closed_for_good(void* endpoint);
 // Frees the buffers that Open MPI leaves on the closed connections of those ranks.
 void free_closed_connections();
 
@@ -18,6 +22,10 @@ void free_closed_connections();
 // connection to one of them that is silent now, and stays so at TCP's next try, is therefore
 // broken.
 void doubt_silent_connections(const std::vector<int>& members);
+// A node that is silent to all is evicted well within `limit`. So a connection that stays
+// unanswered for that long, all of it after `excused_until`, is in the same doubt. Call it a few
+// times a second.
+void doubt_mute_connections(Clock::time_point excused_until, Timeout limit);
 // For when a send over such a connection keeps us from the meeting: this node has been in touch
 // since then, and no member has been evicted. One that has fallen silent since is broken.
 void break_connections_silent_after(Clock::time_point in_touch_since);

@@ -17,12 +17,6 @@ namespace {
 std::mutex mutex;
 auto& owners = lasting<std::unordered_map<MPI_Comm, std::shared_ptr<Generation>>>();
 
-std::shared_ptr<Generation> owner_of(MPI_Comm comm) {
-  const std::scoped_lock lock(mutex);
-  const auto found = owners.find(comm);
-  return found == owners.end() ? nullptr : found->second;
-}
-
 // A side of an inter-communicator that is MPI_COMM_SELF, or a copy, goes along with the other side.
 std::shared_ptr<Generation> origin(MPI_Comm parent, MPI_Comm bridge) {
   const auto own = owner_of(parent);
@@ -143,6 +137,12 @@ void prepare_for_derived() {
   call_after_idup(finish_aside);
   ask_before_freeing(may_free, keep);
   call_while_waiting(end_failed_exchanges);
+}
+
+std::shared_ptr<Generation> owner_of(MPI_Comm comm) {
+  const std::scoped_lock lock(mutex);
+  const auto found = owners.find(comm);
+  return found == owners.end() ? nullptr : found->second;
 }
 
 bool are_revoked_together(MPI_Comm one, MPI_Comm other) {

@@ -11,6 +11,8 @@ namespace pset::mpi {
 // Once, after MPI_Init.
 void prepare_for_derived();
 
+// Null for one that is not the library's, and not derived from those.
+std::shared_ptr<Generation> owner_of(MPI_Comm comm);
 // Whether both are of one generation.
 bool are_revoked_together(MPI_Comm one, MPI_Comm other);
 

@@ -6,30 +6,22 @@
 #include <utility>
 #include <vector>
 
+#include "collectives.hpp"
 #include "internals.hpp"
 
+extern "C" OpalClass opal_infosubscriber_t_class;
+
 namespace pset::mpi {
-
-// The start of Open MPI's ompio_file_t.
-struct OpenFile {
-  int descriptor;
-  MPI_File handle;
-  MPI_Offset position;
-  MPI_Offset displacement;
-  int rank;
-  int size;
-  int mode;
-  int permissions;
-  MPI_Comm comm;
-  const char* name;
-  const char* full_name;
-  const char* representation;
-};
-
 namespace {
 
 thread_local int* error_of_close = nullptr;  // while this thread is in MPI_File_close
 thread_local int* reduced_error = nullptr;   // of the collective that it is about to start
+
+// The one that it was opened on.
+MPI_Comm comm_of(MPI_File file) {
+  return *reinterpret_cast<MPI_Comm*>(reinterpret_cast<char*>(file) +
+                                      opal_infosubscriber_t_class.size);
+}
 
 MPI_Count bytes_in(const MPI_Status& status) {
   MPI_Count bytes = 0;
@@ -66,6 +58,7 @@ void tune_files() {
   // The other ways to run a collective on a file ignore failed messages: they succeed without the
   // data, or crash. In this one each rank reads and writes its own part.
   ::setenv("OMPI_MCA_fcoll", "individual", 1);
+  ::setenv("OMPI_MCA_io", "ompio", 1);  // ROMIO has only such ways
 }
 
 }  // namespace pset::mpi
@@ -89,6 +82,7 @@ int mca_common_ompio_file_write(OpenFile* file, const void* buffer, int count, M
 // All blocking collective forms lead here.
 int mca_common_ompio_file_write_all(OpenFile* file, const void* buffer, int count,
                                     MPI_Datatype type, MPI_Status* status) {
+  if (is_revoked(file->comm)) return MPIX_ERR_REVOKED;
   const int error = mca_common_ompio_file_write(file, buffer, count, type, status);
   int worst = error == MPI_SUCCESS ? MPI_SUCCESS : MPI_ERR_IO;
   const int fault = PMPI_Allreduce(MPI_IN_PLACE, &worst, 1, MPI_INT, MPI_MAX, file->comm);
@@ -102,6 +96,7 @@ int mca_common_ompio_file_write_all(OpenFile* file, const void* buffer, int coun
 int mca_common_ompio_file_iwrite_all(OpenFile* file, const void* buffer, int count,
                                      MPI_Datatype type, MPI_Request* request) {
   static const auto begin = original(mca_common_ompio_file_iwrite_all, __func__);
+  if (is_revoked(file->comm)) return begin_in_vain(file->comm, request);
   if (file->size == 1) return begin(file, buffer, count, type, request);
   MPI_Status written{};
   const int error = mca_common_ompio_file_write(file, buffer, count, type, &written);
@@ -113,6 +108,47 @@ int mca_common_ompio_file_iwrite_all(OpenFile* file, const void* buffer, int cou
     PMPI_Status_set_elements_x(&fields_of(*request).status, MPI_BYTE, bytes_in(written));
   return fault;
 }
+
+int mca_common_ompio_file_iread_all(OpenFile* file, void* buffer, int count, MPI_Datatype type,
+                                    MPI_Request* request) {
+  static const auto begin = original(mca_common_ompio_file_iread_all, __func__);
+  return is_revoked(file->comm) ? begin_in_vain(file->comm, request)
+                                : begin(file, buffer, count, type, request);
+}
+
+// The other collectives send no message, or ignore one that fails. None may touch the file after
+// the revocation.
+#define PSET_ON_FILE(name, parameters, arguments)                          \
+  int mca_io_ompio_file_##name parameters {                                \
+    static const auto call = original(mca_io_ompio_file_##name, __func__); \
+    if (is_revoked(comm_of(file))) return MPIX_ERR_REVOKED;                \
+    return follow(MPI_COMM_NULL, [&] { return call arguments; });          \
+  }
+#define PSET_TRANSFER_ON_FILE(name)                                                             \
+  PSET_ON_FILE(name, (MPI_File file, void* buffer, int count, MPI_Datatype type, void* status), \
+               (file, buffer, count, type, status))
+#define PSET_BEGIN_ON_FILE(name)                                                  \
+  PSET_ON_FILE(name, (MPI_File file, void* buffer, int count, MPI_Datatype type), \
+               (file, buffer, count, type))
+
+PSET_TRANSFER_ON_FILE(read_all)
+PSET_TRANSFER_ON_FILE(read_ordered)
+PSET_TRANSFER_ON_FILE(write_ordered)
+PSET_BEGIN_ON_FILE(read_ordered_begin)
+PSET_BEGIN_ON_FILE(write_ordered_begin)
+PSET_ON_FILE(read_at_all,
+             (MPI_File file, MPI_Offset at, void* buffer, int count, MPI_Datatype type,
+              void* status),
+             (file, at, buffer, count, type, status))
+PSET_ON_FILE(set_view,
+             (MPI_File file, MPI_Offset start, MPI_Datatype item, MPI_Datatype pattern,
+              const char* representation, void* info),
+             (file, start, item, pattern, representation, info))
+PSET_ON_FILE(set_size, (MPI_File file, MPI_Offset size), (file, size))
+PSET_ON_FILE(preallocate, (MPI_File file, MPI_Offset size), (file, size))
+PSET_ON_FILE(set_atomicity, (MPI_File file, int flag), (file, flag))
+PSET_ON_FILE(seek_shared, (MPI_File file, MPI_Offset offset, int whence), (file, offset, whence))
+PSET_ON_FILE(sync, (MPI_File file), (file))
 
 // Once a collective has started, another thread may complete it.
 int NBC_Start(MPI_Request request) {  // NOLINT(readability-identifier-naming)

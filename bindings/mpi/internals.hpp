@@ -97,6 +97,7 @@ struct RequestFields {
   using Cancel = int (*)(MPI_Request, int);
   static constexpr int kMessage = 0;  // a `type`
   static constexpr int kCollective = 4;
+  static constexpr int kNothingToDo = 6;
   static constexpr int kChain = 7;
   static constexpr int kPartitioned = 8;
   static constexpr int kInactive = 1;  // a `state`
@@ -116,6 +117,12 @@ struct RequestFields {
   MPI_Comm comm;
 
   bool is_complete() const { return completion == 1; }
+  // For one that is being started, and for which nobody waits yet.
+  void end_with(int error) {
+    status.MPI_ERROR = error;
+    state = kActive;
+    completion = 1;
+  }
 };
 
 // A request's status lies where MPI_REQUEST_NULL has its empty one.
@@ -140,6 +147,11 @@ inline bool is_revoked(MPI_Comm comm) {
   int revoked = 0;
   PMPIX_Comm_is_revoked(comm, &revoked);
   return revoked != 0;
+}
+
+// In place of a call that does not block, on a revoked communicator: a request whose wait fails.
+inline int begin_in_vain(MPI_Comm comm, MPI_Request* request) {
+  return mca_pml_ob1_irecv(nullptr, 0, MPI_BYTE, 0, 0, comm, request);
 }
 
 // Of any of Open MPI's objects. The count follows the class, which is first unless Open MPI was

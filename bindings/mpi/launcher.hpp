@@ -1,18 +1,40 @@
-// What a rank and its launcher tell each other at a rebuild.
+// What a rank and its launcher tell each other.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
+#include "local/rank_board.hpp"
 #include "pset.hpp"
 
 namespace pset::mpi {
 
-// The launcher kills a rank that stays at work long after its world is over.
-void tell_launcher_of_work(bool at_work);
-
 // Before any thread is started, since adding a variable may move the environment under its readers.
-void reserve_world_variables();
+void join_launcher();
+
+// Tells the launcher where one handle is. It kills a rank that keeps a place which the set has
+// taken away, or that stays away from a rebuild for too long.
+class Whereabouts {
+ public:
+  // Throws Refusal if the launcher could not guard that set's places.
+  explicit Whereabouts(const std::string& whole);
+  ~Whereabouts();
+  Whereabouts(const Whereabouts&) = delete;
+  Whereabouts& operator=(const Whereabouts&) = delete;
+
+  void enter_rebuild();
+  void take_place(const View& view);
+  void fail_rebuild();
+
+ private:
+  HeldPlace* place_ = nullptr;
+};
+
+// For how long a connection to a member may go unanswered. Nothing while evictions are held.
+std::optional<Timeout> silence_limit();
+// Whether the node's files in /dev/shm have been removed since this rank began.
+bool has_lost_files();
+
 // Sets the variables that name a world, for the program's files and for `pset checkpoint`.
 void export_world(uint64_t job, const Set& whole);
 

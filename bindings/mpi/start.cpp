@@ -9,6 +9,7 @@
 #include "abort.hpp"
 #include "buffered.hpp"
 #include "derived.hpp"
+#include "file_locks.hpp"
 #include "files.hpp"
 #include "fortran_waits.hpp"
 #include "freed.hpp"
@@ -18,6 +19,7 @@
 #include "partitioned.hpp"
 #include "refusal.hpp"
 #include "transfers.hpp"
+#include "windows.hpp"
 
 namespace pset::mpi {
 namespace {
@@ -53,7 +55,8 @@ void start_mpi() {
   tune_open_mpi();
   tune_transfers();
   tune_files();
-  reserve_world_variables();
+  prepare_for_file_locks();
+  join_launcher();
   std::signal(SIGPIPE, SIG_IGN);
   int threads = MPI_THREAD_SINGLE;
   MPI_Init_thread(nullptr, nullptr, MPI_THREAD_MULTIPLE, &threads);
@@ -70,8 +73,11 @@ void start_mpi() {
   prepare_for_derived();
   prepare_for_partitioned();
   prepare_for_buffered();
+  prepare_for_windows();
   prepare_for_fortran();
 }
+
+bool is_finalized() { return finalized; }
 
 void refuse_world(MPI_Comm comm) {
   if (comm != MPI_COMM_WORLD) return;

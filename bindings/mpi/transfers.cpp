@@ -1,8 +1,8 @@
 #include "transfers.hpp"
 
-#include <algorithm>
 #include <cstdlib>
 #include <mutex>
+#include <span>
 
 #include "buffered.hpp"
 #include "collectives.hpp"
@@ -197,11 +197,17 @@ int mca_pml_ob1_irecv_init(void* buffer, size_t count, MPI_Datatype type, int fr
   return guard<Kind::kReceive>(make(buffer, count, type, from, tag, comm, request), request, tag);
 }
 
+// The error is left to the wait, since MPI_Startall drops this function's.
 int mca_pml_ob1_start(size_t count, MPI_Request* requests) {
   static const auto start = original(mca_pml_ob1_start, __func__);
-  const auto is_in_vain = [](MPI_Request request) { return is_revoked(fields_of(request).comm); };
-  return std::any_of(requests, requests + count, is_in_vain) ? MPIX_ERR_REVOKED
-                                                             : start(count, requests);
+  for (MPI_Request& request : std::span(requests, count)) {
+    if (is_revoked(fields_of(request).comm)) {
+      fields_of(request).end_with(MPIX_ERR_REVOKED);
+    } else if (const int error = start(1, &request); error != MPI_SUCCESS) {
+      return error;
+    }
+  }
+  return MPI_SUCCESS;
 }
 
 int mca_pml_ob1_imrecv(void* buffer, size_t count, MPI_Datatype type, MPI_Message* message,

@@ -36,6 +36,7 @@ class Watcher {
  private:
   void run(const std::stop_token& stop);
   void look();
+  void look_for_mute_peers();
   // Returns the milliseconds until it is due again.
   int move_messages();
   bool is_change_only_foretold();
@@ -51,6 +52,8 @@ class Watcher {
   bool is_change_agreed_ = false;
   bool has_same_members_ = false;  // the version that it made
   Clock::time_point in_touch_since_;
+  Clock::time_point excused_until_;  // by an outage, a hold or a pause of this process
+  Clock::time_point looked_at_;
   uint64_t pieces_ = 0;  // as last seen
   std::jthread thread_;  // last, so that it stops before the rest goes
 };

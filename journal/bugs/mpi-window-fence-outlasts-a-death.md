@@ -1,8 +1,9 @@
-# A death does not interrupt `MPI_Win_fence`
+# A death did not interrupt `MPI_Win_fence`
 
-- **Found by** a model fixer of the connectors. The ranks in the fence kill themselves after 15 s.
+- **Found by** a model fixer of the connectors. The ranks in the fence killed themselves after 15 s.
 - **Cause.** `ompi_osc_rdma_fence_atomic` polls until its own transfers have ended, and those are no requests that a revocation or a death ends.
-- **Failed attempt.** The fence ran on a thread of its own, which was left behind at a revocation, as a creation's is. All five survivors of a death then rebuilt.
-  But an `MPI_Get` from a frozen rank overwrote the program's buffer when that rank woke, after the rebuild. Without the change the buffer is untouched, so it stays out.
-- **Open.** A window has one count of open transfers, for the dead and the living alike. It would take a stand-in for each kind of one-sided transfer. The manual says to avoid windows.
-- **Test.** `test_a_death_interrupts_a_fence_on_a_window`, expected to fail.
+- **Failed attempt.** The fence ran on a thread that was left behind at a revocation. An `MPI_Get` from a frozen rank then overwrote the program's buffer when that rank woke.
+- **Fix.** All transfers over TCP pass through four functions of one object for each window, which the library wraps. It ends a transfer once its peer is dead and the socket is closed, so nothing can come late. After a death new ones end unsent, which also ends a wait for a remote lock. Refusing them failed: Open MPI repeats a put for ever, and aborts in an unlock. The window's later synchronizations fail.
+- **Open.** `MPI_Win_start`, `MPI_Win_wait` and locks in the node's own memory spin on memory, with no transfer to fail.
+- **Cost.** An allocation and two locks for each one-sided transfer.
+- **Test.** `test_a_death_interrupts_a_fence_on_a_window`, `test_calls_on_a_window_end_at_a_death_and_succeed_only_with_their_data`; `test_a_death_interrupts_a_wait_for_a_windows_epoch` is expected to fail.

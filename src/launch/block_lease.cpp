@@ -1,5 +1,7 @@
 #include "launch/block_lease.hpp"
 
+#include <cstring>
+
 #include "client/handles.hpp"
 
 namespace pset::launch {
@@ -9,9 +11,10 @@ void BlockLease::learn(const Change& change) {
   if (node && change.ousted && change.ousted->nodes.test(*node)) is_ousting_new_ = true;
 }
 
-Lease BlockLease::follow(Time now, pset_process& observer, const LeaseReading& reading) {
+Lease BlockLease::follow(Time now, pset_process& observer, const LeaseReading& reading,
+                         const RankBoard& board) {
   surrenders_.serve();
-  const bool is_unseated = has_unseated(reading.view);
+  const bool is_unseated = has_unseated(reading.view) || keeps_lost_place(reading.view, board);
   // After the job's end no successor begins, and that rank's neighbours have results to write.
   if (machine_.is_evicted() || (is_unseated && !reading.last)) {
     if (now >= until_) machine_.note_lease_over();
@@ -42,6 +45,19 @@ bool BlockLease::has_unseated(const View& view) {
     has_any = has_any || (!has_seat && before.contains(process));
   }
   return has_any;
+}
+
+bool BlockLease::keeps_lost_place(const View& view, const RankBoard& board) const {
+  for (size_t position = 0; const std::optional<ProcessId> member : machine_.members()) {
+    for (const HeldPlace& place : board.ranks[position++].places) {
+      const uint64_t epoch = place.epoch;
+      if (!member || epoch == 0 || epoch > view.epoch().value) continue;
+      const SetPointer set =
+          view.find(std::string(place.set.data(), strnlen(place.set.data(), PSET_MAX_NAME)));
+      if (set && !set->members.rank_of(*member)) return true;
+    }
+  }
+  return false;
 }
 
 void BlockLease::surrender(pset_process& observer, Index through) {

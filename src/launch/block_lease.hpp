@@ -2,10 +2,12 @@
 //
 // Once the log has put one of them out, or taken its place away, no renewal counts: its successor
 // waits only for the lease as it then was. If that rank is still there at its end, all are killed.
+// A rank that stays in the launchers' set need only give up the place that it has lost.
 #pragma once
 
 #include "launch/in_place_machine.hpp"
 #include "launch/world_lease.hpp"
+#include "local/rank_board.hpp"
 
 namespace pset::launch {
 
@@ -17,12 +19,14 @@ class BlockLease {
   // Every change of the log, after the machine.
   void learn(const Change& change);
   // After all changes that the reading has.
-  [[nodiscard]] Lease follow(Time now, pset_process& observer, const LeaseReading& reading);
+  [[nodiscard]] Lease follow(Time now, pset_process& observer, const LeaseReading& reading,
+                             const RankBoard& board);
   // The ranks are gone for good. Waits a moment for the job to hear that.
   void finish(pset_process& observer);
 
  private:
   [[nodiscard]] bool has_unseated(const View& view);
+  [[nodiscard]] bool keeps_lost_place(const View& view, const RankBoard& board) const;
   void surrender(pset_process& observer, Index through);
 
   std::string set_;

@@ -27,7 +27,8 @@ InPlace::InPlace(const Plan& plan, std::deque<Event>& events, Output& output,
       leavers_(leavers),
       machine_(plan.layout_ranks, plan.policy),
       lease_(plan.set, machine_),
-      dead_ends_(plan.set) {}
+      dead_ends_(plan.set),
+      latecomers_(plan.watch.progress_limit) {}
 
 Result<> InPlace::begin(const pset_view* /*first*/) {
   read_log();  // from here on the observer keeps the changes
@@ -41,6 +42,30 @@ void InPlace::serve(Time now) {
   proxies_.remove_if([this](Proxy& proxy) { return serve(proxy); });
   read_log();
   look_for_dead_end(now);
+  if (plan_.watch.progress_limit != Duration()) look_for_latecomers(now);
+  const auto limit = std::chrono::ceil<std::chrono::milliseconds>(
+      2 * (plan_.frozen_limit + plan_.policy.ride_through));
+  plan_.board->silence_limit_ms = supervision_.notice().held ? 0 : limit.count();
+}
+
+void InPlace::look_for_latecomers(Time now) {
+  const Duration elapsed = now - std::exchange(counted_, now);
+  const uint64_t bytes = output_.bytes_read();
+  const bool has_written = std::exchange(output_bytes_, bytes) != bytes;
+  if (has_written && plan_.watch.progress_output) latecomers_.note_progress();
+  const supervision::Notice& notice = supervision_.notice();
+  const bool could_run = elapsed <= plan_.policy.longest_nap() && now < leased_until_ &&
+                         (has_written || !output_.is_busy());
+  if (!could_run || notice.held || notice.ended) return;
+  // A program that meets only on other sets may have ranks that never rebuild.
+  const bool is_due =
+      notice.world.set.name.empty() ? !machine_.has_any_set_met() : !notice.world.current;
+  std::vector<bool> awaited;
+  for (const std::optional<ProcessId> member : machine_.members())
+    awaited.push_back(is_due && member);
+  if (const std::optional<uint32_t> position =
+          latecomers_.pass(elapsed, awaited, *plan_.marks, *plan_.board))
+    events_.emplace_back(RankFailed{Ending::Kind::kStuck, *position, Ending::kHungStatus});
 }
 
 void InPlace::look_for_dead_end(Time now) {
@@ -88,7 +113,9 @@ std::map<size_t, std::string> InPlace::spare_leavers() { return machine_.spare_l
 Lease InPlace::lease() {
   const LeaseReading reading = observer_->link->read_lease();
   read_log();  // the node keeps its lease after its ranks are put out
-  return lease_.follow(current_time(), *observer_, reading);
+  const Lease lease = lease_.follow(current_time(), *observer_, reading, *plan_.board);
+  leased_until_ = lease.until;
+  return lease;
 }
 
 // The log ousts the ranks only after their exit, and a surrender covers no later entry.
@@ -181,7 +208,7 @@ std::vector<Event> InPlace::interpret(Event event) {
   return events;
 }
 
-Event InPlace::start(const std::vector<uint32_t>& numbers) const {
+Event InPlace::start(const std::vector<uint32_t>& numbers) {
   World block{.set = {plan_.set},
               .stamp = pset_job(observer_.get()),
               .in_place = {{declared_size(plan_.layout_ranks), plan_.dir}}};
@@ -190,9 +217,11 @@ Event InPlace::start(const std::vector<uint32_t>& numbers) const {
   }
   for (const uint32_t number : numbers) {
     const auto slot = static_cast<uint32_t>(block.local.size());
+    std::construct_at(&plan_.board->ranks[slot]);
     block.local.push_back(
         {.rank = number, .slot = slot, .cpus = plan_.binder.cpus_for(slot, numbers.size())});
   }
+  latecomers_.note_progress();
   return Met{std::move(block)};
 }
 

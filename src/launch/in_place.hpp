@@ -6,6 +6,7 @@
 #include "launch/block_lease.hpp"
 #include "launch/dead_ends.hpp"
 #include "launch/in_place_machine.hpp"
+#include "launch/latecomers.hpp"
 #include "launch/leavers.hpp"
 #include "launch/membership.hpp"
 #include "launch/output.hpp"
@@ -41,10 +42,11 @@ class InPlace : public Membership {
   void read_log();
   void ask_for_block();
   void look_for_dead_end(Time now);
+  void look_for_latecomers(Time now);
   void leave_for(uint32_t number);
   // True once it is done.
   [[nodiscard]] bool serve(Proxy& proxy);
-  [[nodiscard]] Event start(const std::vector<uint32_t>& numbers) const;
+  [[nodiscard]] Event start(const std::vector<uint32_t>& numbers);
 
   Output& output_;
   SupervisorLink& supervision_;
@@ -59,6 +61,10 @@ class InPlace : public Membership {
   BlockLease lease_;
   DeadEnds dead_ends_;
   Time next_look_;  // for one
+  Latecomers latecomers_;
+  Time counted_;  // for them
+  Time leased_until_;
+  uint64_t output_bytes_ = 0;
 };
 
 }  // namespace pset::launch

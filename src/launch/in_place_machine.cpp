@@ -94,7 +94,10 @@ void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
 }
 
 void InPlaceMachine::learn(Time now, const WorldNote& note) {
-  if (std::holds_alternative<RestartAsked>(note.what)) restarted_after_ = met_on_;
+  if (std::holds_alternative<RestartAsked>(note.what)) {
+    restarted_after_ = met_on_;
+    stuck_in_restart_.clear();
+  }
   if (!std::holds_alternative<HangSeen>(note.what)) return;
   const Ending hang{Kind::kHung, 0, Ending::kHungStatus};
   count(note.node, {hang.pack(), "", now - met_at_, met_on_});
@@ -258,6 +261,14 @@ std::vector<uint32_t> InPlaceMachine::ids() const {
   return ids;
 }
 
+std::vector<std::optional<ProcessId>> InPlaceMachine::members() const {
+  std::vector<std::optional<ProcessId>> members;
+  members.reserve(ranks_.size());
+  for (const auto& [number, rank] : ranks_)
+    members.push_back(rank.seat && !rank.departure ? std::optional(rank.id) : std::nullopt);
+  return members;
+}
+
 bool InPlaceMachine::has_members() const {
   return std::ranges::any_of(
       ranks_, [](const auto& rank) { return rank.second.seat && !rank.second.departure; });
@@ -313,8 +324,11 @@ void InPlaceMachine::replace(const Ending& ending, Duration lifetime) {
 
 void InPlaceMachine::count(NodeId node, const BlockFailure& failure) {
   const Ending ending = Ending::unpack(failure.ending);
-  // `pset restart` is no crash, and a hang has been counted already.
-  if (ending.kind == Kind::kStuck && failure.met_on == restarted_after_) return;
+  // `pset restart` is no crash, and a hang has been counted already. New ranks that hang too count.
+  if (ending.kind == Kind::kStuck && failure.met_on == restarted_after_ &&
+      stuck_in_restart_.insert(node).second) {
+    return;
+  }
   const bool same_fault = failure.met_on == counted_after_ && !counted_nodes_.empty();
   if (job_over_ || (same_fault && counted_nodes_.insert(node).second)) return;
   counted_after_ = failure.met_on;

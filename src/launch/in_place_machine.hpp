@@ -77,6 +77,9 @@ class InPlaceMachine {
 
   // Of the block's ranks, by position; 0 for one that has not attached.
   [[nodiscard]] std::vector<uint32_t> ids() const;
+  // By position: those that are in the job and in the launchers' set.
+  [[nodiscard]] std::vector<std::optional<ProcessId>> members() const;
+  [[nodiscard]] bool has_any_set_met() const { return met_on_ != Version(); }
   [[nodiscard]] bool has_members() const;
   // A rank that has left has yet to exit.
   [[nodiscard]] bool has_leavers() const;
@@ -130,6 +133,7 @@ class InPlaceMachine {
   Version met_on_;
   Time met_at_;  // on it, first
   std::optional<Version> restarted_after_;
+  std::set<NodeId> stuck_in_restart_;
   std::optional<Version> evicted_after_;
   std::map<std::string, int64_t> values_;  // the greatest that each set has met on or committed
   Crashes crashes_;

@@ -13,6 +13,7 @@
 #include "launch/leftovers.hpp"
 #include "launch/machine.hpp"
 #include "launch/process.hpp"
+#include "local/rank_board.hpp"
 
 namespace pset::launch {
 
@@ -50,6 +51,9 @@ struct Plan {
   std::filesystem::path preload;      // a library for every rank, or empty
   std::filesystem::path libpmi;       // for ranks that load one, or empty
   Variables exported;                 // by the user, and no longer in our own environment
+  // The memory that is shared with the ranks. ProgressSigns owns it.
+  const ProgressMarks* marks = nullptr;
+  RankBoard* board = nullptr;
   Binder binder;
   // For a pretend node, on a loopback address: how many cores all nodes have together.
   std::optional<uint32_t> shared_cores;

@@ -1,27 +1,36 @@
 #include "launch/progress_signs.hpp"
 
 #include "launch/environment.hpp"
-#include "local/progress_marks.hpp"
 
 namespace pset::launch {
 
 static_assert(kMaxSlots <= std::tuple_size_v<ProgressMarks>);
 
+Result<ProgressSigns::Memory> ProgressSigns::Memory::create(const char* name, size_t bytes) {
+  return create_memory(name, bytes).and_then([&](Descriptor file) {
+    return Mapping::map(file.get(), bytes, Mapping::Access::kWrite).map([&](Mapping&& mapping) {
+      return Memory{std::move(file), std::move(mapping)};
+    });
+  });
+}
+
 Result<ProgressSigns> ProgressSigns::open(Plan& plan) {
-  return create_memory("pset-progress", sizeof(ProgressMarks)).and_then([&](Descriptor file) {
-    if (plan.watch.progress_limit != Duration() || plan.in_place)
-      plan.exported[kProgressVariable] = path_of(file);
-    return Mapping::map(file.get(), sizeof(ProgressMarks), Mapping::Access::kWrite)
-        .map([&](Mapping&& marks) {
-          return ProgressSigns(plan.watch, std::move(file), std::move(marks));
-        });
+  return Memory::create("pset-progress", sizeof(ProgressMarks)).and_then([&](Memory&& marks) {
+    return Memory::create("pset-board", sizeof(RankBoard)).map([&](Memory&& board) {
+      if (plan.watch.progress_limit != Duration() || plan.in_place)
+        plan.exported[kProgressVariable] = path_of(marks.file);
+      if (plan.in_place) plan.exported[kBoardVariable] = path_of(board.file);
+      plan.marks = &marks.mapping.as<ProgressMarks>();
+      plan.board = &board.mapping.as<RankBoard>();
+      return ProgressSigns(plan.watch, std::move(marks), std::move(board));
+    });
   });
 }
 
 void ProgressSigns::begin(const World& world) {
   seen_marks_.assign(std::ranges::max(world.local, {}, &LocalRank::slot).slot + 1, 0);
   for (size_t position = 0; position < seen_marks_.size(); ++position)
-    marks_.as<ProgressMarks>()[position].nanoseconds = 0;
+    marks()[position].nanoseconds = 0;
   // Thousands of nodes would swamp a shared file system.
   watches_file_ = !watch_.progress_file.empty() && world.is_local(0);
   looks_.clear();
@@ -32,7 +41,7 @@ bool ProgressSigns::take(Time now, const Output& output) {
   bool any = watches_file_ && take_file_change(now);
   any |= watch_.progress_output && changes(seen_bytes_, output.bytes_read());
   for (size_t position = 0; position < seen_marks_.size(); ++position)
-    any |= changes(seen_marks_[position], marks_.as<ProgressMarks>()[position].nanoseconds.load());
+    any |= changes(seen_marks_[position], marks()[position].nanoseconds.load());
   return any;
 }
 
@@ -65,7 +74,7 @@ std::optional<ProgressSigns::LastCall> ProgressSigns::first_to_stop() const {
 }
 
 bool ProgressSigns::is_at_work(size_t position) const {
-  return marks_.as<ProgressMarks>()[position].at_work;
+  return board_.mapping.as<RankBoard>().ranks[position].at_work;
 }
 
 }  // namespace pset::launch

@@ -15,7 +15,7 @@ class ProgressSigns {
     Time time;
   };
 
-  // Adds what ranks need to `plan.exported`.
+  // Puts its memory in the plan, and what ranks need in `plan.exported`.
   [[nodiscard]] static Result<ProgressSigns> open(Plan& plan);
 
   // Before the world's ranks start, or in place once they have met.
@@ -24,19 +24,27 @@ class ProgressSigns {
   [[nodiscard]] bool take(Time now, const Output& output);
   // The oldest, of the ranks that have called pset_progress().
   [[nodiscard]] std::optional<LastCall> first_to_stop() const;
-  // As in ProgressMark.
+  // As in RankEntry.
   [[nodiscard]] bool is_at_work(size_t position) const;
 
  private:
   using FileTime = std::filesystem::file_time_type;
 
-  ProgressSigns(Watch watch, Descriptor file, Mapping marks)
-      : watch_(std::move(watch)), memory_(std::move(file)), marks_(std::move(marks)) {}
+  struct Memory {
+    Descriptor file;
+    Mapping mapping;
+
+    [[nodiscard]] static Result<Memory> create(const char* name, size_t bytes);
+  };
+
+  ProgressSigns(Watch watch, Memory marks, Memory board)
+      : watch_(std::move(watch)), marks_(std::move(marks)), board_(std::move(board)) {}
+  [[nodiscard]] ProgressMarks& marks() { return marks_.mapping.as<ProgressMarks>(); }
   [[nodiscard]] bool take_file_change(Time now);
 
   Watch watch_;
-  Descriptor memory_;
-  Mapping marks_;
+  Memory marks_;
+  Memory board_;
   std::vector<int64_t> seen_marks_;
   uint64_t seen_bytes_ = 0;
   bool watches_file_ = false;

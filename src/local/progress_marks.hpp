@@ -13,8 +13,6 @@ constexpr const char* kProgressVariable = "PSET_PROGRESS_MARKS";
 // On a cache line of its own, so that ranks don't slow each other.
 struct alignas(64) ProgressMark {
   std::atomic<int64_t> nanoseconds;  // by the steady clock; 0 until the rank's first call
-  // The MPI library has given the rank communicators, and it has not come to rebuild since.
-  std::atomic<bool> at_work;
 };
 
 // By PSET_LOCAL_RANK.

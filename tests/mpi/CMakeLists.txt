@@ -15,7 +15,7 @@ target_link_libraries(death-after-death PRIVATE pset::mpi m)
 add_library(strict_pmix MODULE strict_pmix.c)
 
 foreach(program aborts corners derived diskless edges endings hangs kept leavers long-messages
-                partitions peers waits)
+                partitions peers waits windows)
   string(REPLACE "-" "_" source ${program})
   add_executable(mpi-${program} ${source}.c)
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)

@@ -5,6 +5,7 @@
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -150,6 +151,12 @@ static void file_without_room(void) {
     MPI_Status status;
     expect(write_part(file, way, &status), "a write succeeded in part");
   }
+  for (int half = 0; half < 2 && rank == RANKS - 1; ++half) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_File_iwrite_at(file, (MPI_Offset)sizeof rank * (WAYS_TO_WRITE * RANKS - half), &rank, 1,
+                       MPI_INT, &request);
+    expect(MPI_Wait(&request, MPI_STATUS_IGNORE), "a nonblocking write succeeded without room");
+  }
   expect(!MPI_File_close(&file), "a close failed");
 }
 
@@ -213,6 +220,108 @@ static void short_sends_after_the_revocation(void) {
          "a persistent send succeeded");
 }
 
+static void start_all_after_the_revocation(void) {
+  MPI_Request halo[2];
+  MPI_Recv_init(cells, 1, MPI_INT, (rank + RANKS - 1) % RANKS, 0, comms[0], &halo[0]);
+  MPI_Send_init(&rank, 1, MPI_INT, (rank + 1) % RANKS, 0, comms[0], &halo[1]);
+  expect(!MPI_Startall(2, halo) && !MPI_Waitall(2, halo, MPI_STATUSES_IGNORE), "a halo failed");
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  rebuild();
+  for (int one = 0; one < 2; ++one) {
+    MPI_Startall(1, &halo[one]);
+    expect(MPI_Waitall(1, &halo[one], MPI_STATUSES_IGNORE), "a halo succeeded with no message");
+    MPI_Request_free(&halo[one]);
+  }
+}
+
+#define EXPECT_TO(fail, call) expect(((call) != MPI_SUCCESS) == (fail), #call)
+#define AND_WAIT(call) ((call) || MPI_Wait(&request, MPI_STATUS_IGNORE))
+
+static void collectives_without_messages(void) {
+  MPI_Comm all = comms[0];
+  MPI_Comm alone = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Request lasting[2];
+  MPI_Comm_split(all, rank, 0, &alone);
+  MPI_Barrier_init(alone, MPI_INFO_NULL, &lasting[0]);
+  MPI_Allreduce_init(MPI_IN_PLACE, cells, 1, MPI_INT, MPI_SUM, alone, MPI_INFO_NULL, &lasting[1]);
+  for (int fail = 0; fail < 2; ++fail) {
+    EXPECT_TO(fail, MPI_Barrier(alone));
+    EXPECT_TO(fail, MPI_Bcast(cells, 0, MPI_INT, 0, all));
+    EXPECT_TO(fail, MPI_Allreduce(&rank, cells, 1, MPI_INT, MPI_SUM, alone));
+    EXPECT_TO(fail, AND_WAIT(MPI_Ibarrier(alone, &request)));
+    EXPECT_TO(fail, AND_WAIT(MPI_Ibcast(cells, 0, MPI_INT, 0, all, &request)));
+    EXPECT_TO(fail, AND_WAIT(MPI_Iallreduce(&rank, cells, 1, MPI_INT, MPI_SUM, alone, &request)));
+    EXPECT_TO(fail, MPI_Start(lasting) || MPI_Wait(lasting, MPI_STATUS_IGNORE));
+    EXPECT_TO(fail, MPI_Startall(2, lasting) || MPI_Waitall(2, lasting, MPI_STATUSES_IGNORE));
+    pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+    rebuild();
+  }
+  MPI_Request_free(lasting);
+}
+
+static void collectives_on_a_file(int is_shared) {
+  MPI_Comm comm = MPI_COMM_NULL;
+  MPI_File file = MPI_FILE_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Status status;
+  const char name[] = {(char)('a' + (is_shared ? 0 : rank)), '\0'};
+  MPI_Comm_split(comms[0], name[0], 0, &comm);
+  MPI_File_open(comm, name, MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  for (int fail = 0; fail < 2; ++fail) {
+    EXPECT_TO(fail, MPI_File_set_size(file, 4096));
+    EXPECT_TO(fail, MPI_File_set_view(file, 0, MPI_BYTE, MPI_BYTE, "native", MPI_INFO_NULL));
+    EXPECT_TO(fail, MPI_File_set_atomicity(file, 0));
+    for (int way = 0; way < WAYS_TO_WRITE; ++way) EXPECT_TO(fail, write_part(file, way, &status));
+    EXPECT_TO(fail, MPI_File_write_ordered(file, cells, 1, MPI_INT, &status));
+    EXPECT_TO(fail, MPI_File_sync(file));
+    EXPECT_TO(fail, MPI_File_seek_shared(file, 0, MPI_SEEK_SET));
+    EXPECT_TO(fail, MPI_File_read_ordered(file, cells, 1, MPI_INT, &status));
+    EXPECT_TO(fail, MPI_File_read_all(file, cells, 1, MPI_INT, &status));
+    EXPECT_TO(fail, MPI_File_read_at_all(file, 0, cells, 1, MPI_INT, &status));
+    EXPECT_TO(fail, AND_WAIT(MPI_File_iread_all(file, cells, 1, MPI_INT, &request)));
+    EXPECT_TO(fail, AND_WAIT(MPI_File_iread_at_all(file, 0, cells, 1, MPI_INT, &request)));
+    EXPECT_TO(fail, MPI_File_read_all_begin(file, cells, 1, MPI_INT) ||
+                        MPI_File_read_all_end(file, cells, &status));
+    pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+    rebuild();
+  }
+}
+
+/* The test takes the locks once the file is open, and then asks for a new version. */
+static void writes_behind_a_lock(void) {
+  MPI_File file = MPI_FILE_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Status status;
+  MPI_File_open(comms[0], "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  MPI_File_set_atomicity(file, access("atomic", F_OK) == 0);
+  for (dprintf(1, "opened\n"); access("locked", F_OK) != 0;) usleep(10000);
+  dprintf(1, "begins\n");
+  if (rank == 0) EXPECT_TO(1, MPI_File_write_shared(file, cells, 1, MPI_INT, &status));
+  if (rank == 1) EXPECT_TO(1, AND_WAIT(MPI_File_iwrite(file, cells, 1, MPI_INT, &request)));
+  if (rank == 2) EXPECT_TO(1, AND_WAIT(MPI_File_iread(file, cells, 1, MPI_INT, &request)));
+  if (rank == 3) EXPECT_TO(1, MPI_File_read(file, cells, 1, MPI_INT, &status));
+  if (rank == 4) EXPECT_TO(1, MPI_File_write(file, cells, 1, MPI_INT, &status));
+  if (rank == 5) EXPECT_TO(1, MPI_File_write_all(file, cells, 1, MPI_INT, &status));
+  MPI_File_close(&file);
+  rebuild();
+}
+
+static void epoch_of_the_dead(void) {
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Group all = MPI_GROUP_NULL;
+  MPI_Group first = MPI_GROUP_NULL;
+  MPI_Win_create(cells, sizeof cells, 1, MPI_INFO_NULL, comms[0], &window);
+  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+  MPI_Comm_group(comms[0], &all);
+  MPI_Group_incl(all, 1, (int[]){0}, &first);
+  if (rank == 2) MPI_Win_post(first, 0, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == 0) raise(SIGKILL);
+  if (rank == 2) EXPECT_TO(1, MPI_Win_wait(window));
+  rebuild();
+}
+
 static void* revoke_soon(void* nothing) {
   usleep(random() % 30000);
   MPIX_Comm_revoke(comms[0]);
@@ -258,6 +367,12 @@ int main(int argc, char** argv) {
   if (strcmp(play, "scratch_file") == 0) scratch_file();
   if (strcmp(play, "close") == 0) close_without_a_rank();
   if (strcmp(play, "short_sends") == 0) short_sends_after_the_revocation();
+  if (strcmp(play, "start_all") == 0) start_all_after_the_revocation();
+  if (strcmp(play, "no_messages") == 0) collectives_without_messages();
+  if (strcmp(play, "shared_file") == 0) collectives_on_a_file(1);
+  if (strcmp(play, "own_file") == 0) collectives_on_a_file(0);
+  if (strcmp(play, "lock") == 0) writes_behind_a_lock();
+  if (strcmp(play, "epoch") == 0 && pset_set_version(whole) == 1) epoch_of_the_dead();
   if (strcmp(play, "window") == 0) windows_amid_versions();
   if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);

@@ -12,6 +12,7 @@ static char room[2 * BYTES];
 static const char* play;
 static pset_mpi* mpi;
 static int rank = -1;
+static char said[8];
 
 static int plays(const char* name) { return strcmp(play, name) == 0; }
 
@@ -21,16 +22,16 @@ static int is_finalized(void) {
   return flag;
 }
 
-static int flush(MPI_Comm comm, int key, void* name, void* said) {
-  (void)comm, (void)key;
+static int flush(MPI_Comm comm, int key, void* name, void* nothing) {
+  (void)comm, (void)key, (void)nothing;
   char* end = strchr(said, '\0');
   *end = *(is_finalized() ? "!" : (const char*)name);
   return MPI_SUCCESS;
 }
 
-static void flush_at_finalize(char* name, char* said) {
+static void flush_at_finalize(char* name) {
   int key = 0;
-  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, flush, &key, said);
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, flush, &key, NULL);
   MPI_Comm_set_attr(MPI_COMM_SELF, key, name);
 }
 
@@ -67,8 +68,18 @@ static void write_on(pset_process* me) {
   }
 }
 
+/* The test kills the first holder of rank 3 once the others have finalized. */
+static void finalize_and_die(pset_process* me, MPI_Comm all) {
+  if (MPI_Barrier(all) != MPI_SUCCESS) return;
+  while (pset_id(me) == 4) pause();
+  said[0] = said[1] = '\0';
+  MPI_Finalize();
+  printf("flushed '%s' in version %s\n", said, getenv("PSET_VERSION"));
+}
+
 static void work(pset_process* me, MPI_Comm all, char** words) {
   if (plays("write")) write_on(me);
+  if (plays("finalize_first")) finalize_and_die(me, all);
   if (plays("abort") && rank == 1) MPI_Abort(all, 0);
   if (plays("bsend") || plays("short") || plays("freed") || plays("finalized")) hand_in(all);
   if (plays("run") && rank == 0)
@@ -83,16 +94,16 @@ static void work(pset_process* me, MPI_Comm all, char** words) {
 
 int main(int argc, char** argv) {
   pset_process* me = NULL;
+  const char* whole = getenv("MEET_ON") ? getenv("MEET_ON") : "coupled";
   setvbuf(stdout, NULL, _IOLBF, 0);
   if (argc < 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
-      pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
+      pset_mpi_open(me, whole, &whole, 1, &mpi) != PSET_OK) {
     return 1;
   }
   play = argv[1];
   if (getenv("LACKS_INPUT")) return 3;
-  static char said[8];
-  flush_at_finalize("a", said);
-  flush_at_finalize("b", said);
+  flush_at_finalize("a");
+  flush_at_finalize("b");
   MPI_Comm all = MPI_COMM_NULL;
   pset_result met;
   while (pset_mpi_rebuild(mpi, PSET_NO_VALUE, PSET_FOREVER, &all, &met) == PSET_OK) {

@@ -4,7 +4,10 @@
  *
  * deadlock  it waits for a message that nobody sends
  * spin      it never calls MPI again
- * dawdle    the same, but only once a fault has interrupted it */
+ * dawdle    the same, but only once a fault has interrupted it
+ * abort     it calls MPI_Abort instead
+ *
+ * A rank hangs before its first rebuild if there is a file "late.RANK", or "late". */
 #include <pset_mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -35,6 +38,7 @@ static void run(pset_process* me, MPI_Comm all, uint64_t version, int64_t step) 
     pset_progress();
     if (is_told("deadlock")) MPI_Recv(NULL, 0, MPI_INT, 0, 0, all, MPI_STATUS_IGNORE);
     if (is_told("spin")) spin();
+    if (is_told("abort")) MPI_Abort(all, 9);
     if (!warned) continue;
     warned = 0;
     dprintf(1, "place %d was warned at step %d\n", place, (int)step);
@@ -51,6 +55,9 @@ int main(void) {
     return 1;
   }
   signal(SIGUSR1, note_warning);
+  char late[32];
+  snprintf(late, sizeof late, "late.%s", getenv("PSET_WORLD_RANK"));
+  if (access(late, F_OK) == 0 || access("late", F_OK) == 0) spin();
   MPI_Comm all = MPI_COMM_NULL;
   pset_result met;
   while (pset_mpi_rebuild(mpi, PSET_NO_VALUE, PSET_FOREVER, &all, &met) == PSET_OK) {

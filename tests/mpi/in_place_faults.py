@@ -137,6 +137,6 @@ def mute(job, dice):
     return ends, 1
 
 
-HANGS = {"mute": mute}  # only --progress-limit finds these
+HANGS = {"mute": mute}  # no daemon sees these
 FAULTS = {fault.__name__: fault for fault in
           [kill, freeze, alone, silent, late, reboot, coordinator, cut, sleep, twice, link]}

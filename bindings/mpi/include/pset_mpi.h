@@ -19,6 +19,7 @@ typedef struct pset_mpi pset_mpi;
 /* Takes the place of MPI_Init. It asks for MPI_THREAD_MULTIPLE, makes MPI's errors return, keeps
  * revocations local and ignores SIGPIPE. A message on MPI_COMM_WORLD then ends the job.
  * MPI_Finalize deletes MPI_COMM_SELF's attributes and finishes this rank's sends, with no barrier.
+ * If the set meets again after that, pset_mpi_rebuild kills the process, and a spare takes over.
  *
  * From then on MPI_Abort ends the job with its code, or with 1 for 0. If a fault has struck since
  * this process's last rebuild, it only exits with that, which is a crash like any other. */
@@ -27,7 +28,7 @@ pset_status pset_mpi_init(void);
 /* Names the communicators to make: "ocean" for a set's, "ocean:coupler" for an inter-communicator
  * between two sets with no member in common. All must lie within the set `whole`, and all of its
  * members must give the same list. `process` must outlive the result, which takes over its
- * pset_descriptor. */
+ * pset_descriptor. At most 64 handles can be open. */
 pset_status pset_mpi_open(pset_process* process, const char* whole, const char* const* names,
                           size_t count, pset_mpi** mpi);
 
@@ -46,7 +47,8 @@ pset_status pset_mpi_open(pset_process* process, const char* whole, const char* 
  * is the meeting's. So are $PSET_VERSION and $PSET_WORLD_JOB, if `whole` is the launcher's set.
  *
  * A process that has dropped out of `whole` is dead to the others' MPI, and can't come back. After
- * PSET_EVICTED it should exit. If MPI keeps it from getting here, the library kills it. */
+ * PSET_EVICTED it should exit. If MPI keeps it from getting here, the library kills it.
+ * The launcher does, if it has lost its place and neither comes here nor closes the handle. */
 pset_status pset_mpi_rebuild(pset_mpi* mpi, int64_t value, int64_t timeout_ms, MPI_Comm* comms,
                              pset_result* result);
 

@@ -286,10 +286,9 @@ def test_a_death_amid_a_write_to_shared_memory_leaves_the_job_able_to_rebuild(jo
     eventually(lambda: len(job.find("in coupled@[2-9]")) >= 6, 10)
 
 
-@pytest.mark.xfail(reason="a revocation does not end it", match="rebuilds")
 def test_a_death_interrupts_a_fence_on_a_window(job):
     start_one_loop(job, "window", program=BIN / "mpi-corners")
-    eventually(lambda: job.find("^rebuilds"), 10)
+    job.await_lines("^rebuilds", 4, unless="makes way")
 
 
 def test_a_collective_on_a_file_succeeds_only_with_its_data(job):

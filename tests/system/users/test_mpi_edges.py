@@ -1,12 +1,11 @@
 """Calls that plain Open MPI gets wrong at a fault, or beside a poll. The plays are in edges.c."""
 
 import fcntl
-import signal
+import random
 import sys
-from pathlib import Path
 
 import pytest
-from harness import BIN, ROOT, eventually
+from harness import BIN, ROOT
 
 sys.path.append(str(ROOT / "tests/mpi"))
 import mpi_job  # noqa: E402
@@ -14,10 +13,11 @@ import mpi_job  # noqa: E402
 pytestmark = pytest.mark.skipif(not (BIN / "mpi-edges").exists(), reason="Open MPI 5 is missing")
 
 
-def play(name):
+def play(name, slots=6):
     with mpi_job.MpiJob() as job:
         job.callback(lambda: print(*job.lines, sep="\n"))
-        job.start([BIN / "mpi-edges", name], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT, slots=6)
+        job.start([BIN / "mpi-edges", name], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT,
+                  slots=slots)
         job.await_lines("^done", mpi_job.SMALL_MEMBERS, unless="WRONG|Signal:|makes way")
 
 
@@ -78,26 +78,48 @@ def test_a_message_on_the_world_ends_the_job_with_the_reason():
         assert job.find("MPI_COMM_WORLD can't carry messages") and not job.find("^done")
 
 
-class StillWaits(Exception):
-    pass
+def test_requests_that_are_started_together_fail_on_a_revoked_communicator():
+    play("start_all")
 
 
-@pytest.mark.xfail(strict=True, raises=StillWaits, reason="a revocation does not end F_SETLKW")
-def test_a_new_version_ends_a_wait_for_a_files_lock(monkeypatch):
-    """This process stands for a stopped rank that holds the lock."""
+@pytest.mark.parametrize("kind", ["no_messages", "shared_file", "own_file"])
+def test_a_collective_succeeds_only_until_the_revocation(kind):
+    play(kind)
+
+
+def test_a_wish_for_romio_takes_no_guard_away(monkeypatch):
+    monkeypatch.setenv("OMPI_MCA_io", "romio341")
+    play("file_without_room")
+
+
+@pytest.mark.parametrize("mode", ["plain", "atomic"])
+def test_a_new_version_ends_a_wait_for_a_files_lock(monkeypatch, mode):
+    """This process stands for a stopped rank that holds the locks."""
     monkeypatch.setenv("OMPI_MCA_fs_ufs_lock_algorithm", "2")  # as on NFS
-    with mpi_job.MpiJob() as job, (job.folder / "data").open("w") as data:
-        fcntl.lockf(data, fcntl.LOCK_EX)
-        inode = f":{(job.folder / 'data').stat().st_ino} "
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        (job.folder / mode).touch()
+        job.start([BIN / "mpi-edges", "lock"], 6, mpi_job.SMALL_LAYOUT)
+        job.await_lines("^opened", 6)
+        data, shared_pointer = job.folder.glob("data*")
+        for path in data, shared_pointer:
+            fcntl.lockf(job.enter_context(path.open("a")), fcntl.LOCK_EX)
+        (job.folder / "locked").touch()
+        job.await_lines("^begins", 6)
+        job.pset("restart").check_returncode()
+        job.await_lines("^done", 6, unless="WRONG|Signal:|replacing")
+        assert (job.folder / "data").stat().st_size == 0
 
-        def waiting():
-            locks = Path("/proc/locks").read_text().splitlines()
-            return sum("->" in line and inode in line for line in locks)
-        job.start([BIN / "mpi-edges", "file_with_hole"], 6, mpi_job.SMALL_LAYOUT)
-        eventually(lambda: waiting() == 6)
-        job.send(5, signal.SIGKILL)
-        job.await_lines("replacing this node's ranks")
-        try:
-            eventually(lambda: not any(waiting() for _ in range(5)), 3)  # a read may skip lines
-        except AssertionError as failure:
-            raise StillWaits from failure
+
+def test_calls_on_a_window_end_at_a_death_and_succeed_only_with_their_data():
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        mpi_job.start_for_kills(job, [BIN / "mpi-windows"])
+        mpi_job.kill_in_each_version(job, 12, random.Random(1))
+        assert not job.find("makes way|Signal:")
+
+
+@pytest.mark.xfail(reason="it spins on memory that only the dead rank would write",
+                   match="makes way for a spare")
+def test_a_death_interrupts_a_wait_for_a_windows_epoch():
+    play("epoch", slots=2)

@@ -17,9 +17,11 @@ pytestmark = pytest.mark.skipif(not (BIN / "mpi-endings").exists(), reason="Open
 @pytest.fixture
 def play():
     with mpi_job.MpiJob() as job:
-        def start(*words, program="mpi-endings", ranks=6, repair="replace", prefix=(), **more):
+        def start(*words, program="mpi-endings", ranks=6, repair="replace", prefix=(),
+                  ocean=False, **more):
             (layout := job.folder / "layout.toml").write_text(
-                f'set = [{{ name = "coupled", ranks = "0-5", on_failure = "{repair}" }}]')
+                f'set = [{{ name = "coupled", ranks = "0-5", on_failure = "{repair}" }}'
+                + (', { name = "ocean", ranks = "0-3" }]' if ocean else "]"))
             return job.start([*prefix, BIN / program, *words], ranks, layout, **more)
         yield start
         print(job.story())
@@ -29,6 +31,15 @@ def test_mpi_finalize_runs_the_callbacks_of_mpi_comm_self_in_reverse(play):
     job = play("flush")
     assert job.await_exit() == 0
     assert len(job.find("^flushed ba$")) == 6
+
+
+def test_work_that_is_done_again_after_mpi_finalize_is_flushed_too(play):
+    job = play("finalize_first")
+    job.await_lines("^flushed 'ba' in version 1$", 5)
+    job.send(3, signal.SIGKILL)
+    assert job.await_exit() == 0
+    last = max(int(line[1]) for line in job.find(r"^in coupled@(\d+)"))
+    assert len(job.find(f"^flushed 'ba' in version {last}$")) == 6
 
 
 @pytest.mark.parametrize("send", ["bsend", "short", "freed", "finalized"])
@@ -68,6 +79,12 @@ def writes_by_process(job):
     return list(times.items())
 
 
+def expect_one_writer_at_a_time(job):
+    eventually(lambda: any(len(times) > 100 for _, times in writes_by_process(job)[1:]))
+    (old, last), (_, first) = writes_by_process(job)
+    assert first[0] - last[-1] > (0.2 if is_running(old) else 0)
+
+
 @pytest.mark.parametrize("fault", ["exit", "detach", "replace", "dead"])
 def test_a_rank_has_stopped_before_its_successor_begins(play, fault):
     job = play("write", ranks=8)
@@ -79,9 +96,38 @@ def test_a_rank_has_stopped_before_its_successor_begins(play, fault):
     if fault == "dead":
         job.launchers[1].send_signal(signal.SIGSTOP)
         job.pset("dead", "1").check_returncode()
-    eventually(lambda: any(len(times) > 100 for _, times in writes_by_process(job)[1:]))
-    (old, last), (_, first) = writes_by_process(job)
-    assert first[0] - last[-1] > (0.2 if is_running(old) else 0)
+    expect_one_writer_at_a_time(job)
+
+
+def test_a_rank_has_stopped_before_its_successor_in_an_inner_set_begins(play, monkeypatch):
+    monkeypatch.setenv("MEET_ON", "ocean")
+    job = play("write", ranks=8, ocean=True)
+    job.await_lines("^in coupled@1", 4)
+    job.await_spares()
+    (job.folder / "stay").touch()
+    job.pset("publish", "replace", "ocean", "2", "coupled/4").check_returncode()
+    expect_one_writer_at_a_time(job)
+
+
+def test_an_inner_set_starts_in_its_first_version_though_another_node_is_late(play, monkeypatch):
+    monkeypatch.setenv("MEET_ON", "ocean")
+    script = 'until [ $PSET_WORLD_RANK -lt 4 -o -e go ]; do sleep 0.1; done; exec "$@"'
+    job = play("run", "true", ocean=True, prefix=["sh", "-c", script, "sh"])
+    eventually(lambda: "of ocean@1 held" in job.pset("log", "--all").stdout)
+    assert "has not ended" in job.pset("wait", "--timeout", "1s").stderr
+    (job.folder / "go").touch()
+    job.await_lines("^in coupled@1", 4, unless="^in coupled@[2-9]|unable to reach")
+
+
+@pytest.mark.parametrize("meet_on, words", [("ocean", ["run", "true"]), ("coupled", ["write"])])
+def test_a_rank_that_keeps_no_lost_place_may_move_between_sets(play, monkeypatch, meet_on, words):
+    monkeypatch.setenv("MEET_ON", meet_on)
+    job = play(*words, ocean=True, init=["--node-timeout", "2s"])
+    job.await_lines("^in coupled@1", 4)
+    job.await_spares()
+    job.pset("publish", "replace", "ocean", "2", "coupled/4").check_returncode()
+    assert "has not ended" in job.pset("wait", "--timeout", "6s").stderr
+    assert len(job.find(r"^rank \d+: pid")) == 6
 
 
 @pytest.mark.parametrize("fault", ["crash", "drain", "signal"])

@@ -21,9 +21,7 @@ def survive(fault, logs, *flags):
     assert trial.returncode == 0, "".join(log.read_text() for log in logs.iterdir())
 
 
-@pytest.mark.parametrize("fault", [
-    *FAULTS, pytest.param("mute", marks=pytest.mark.xfail(
-        reason="only TCP's timeout ends it", match="(?s)== mute.*coupled@1: running"))])
+@pytest.mark.parametrize("fault", [*FAULTS, "mute"])
 def test_the_other_nodes_ranks_keep_their_memory(fault, tmp_path):
     survive(fault, tmp_path)
 

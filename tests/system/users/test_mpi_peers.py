@@ -66,3 +66,12 @@ def test_a_rebuild_costs_a_survivor_little_memory_and_no_descriptor(job):
     for early, late in zip(reports[9], reports[19]):
         assert late.kilobytes - early.kilobytes <= 10 * 200
         assert late.connections <= 6
+
+
+@pytest.mark.xfail(reason="old communicators are never freed", match="kB more")
+def test_rebuilds_leave_a_survivors_memory_as_it_was(job):
+    sizes = [job.begin("idle", size=4, slots=2)[0].kilobytes]
+    for _ in range(30):
+        job.pset("restart").check_returncode()
+        sizes.append(job.await_version()[0].kilobytes)
+    assert sizes[30] - sizes[10] <= 20 * 4, f"{sizes[30] - sizes[10]} kB more"

@@ -1,6 +1,7 @@
 """Hangs, bad nodes and planned moves with the MPI library. The program is hangs.c."""
 
 import json
+import shutil
 import signal
 import sys
 
@@ -20,8 +21,11 @@ BAD_NODE_1 = ["--health-check", 'case $PSET_DIR in */node1) exit 3;; esac']
 @pytest.fixture
 def start():
     with mpi_job.MpiJob() as job:
-        yield lambda *flags, ranks=8: job.start(
-            [BIN / "mpi-hangs"], ranks, mpi_job.SMALL_LAYOUT, flags=flags)
+        def begin(*flags, ranks=8, files=()):
+            for name in files:
+                (job.folder / name).touch()
+            return job.start([BIN / "mpi-hangs"], ranks, mpi_job.SMALL_LAYOUT, flags=flags)
+        yield begin
         print(job.story())
 
 
@@ -70,6 +74,41 @@ def test_a_program_that_always_hangs_ends_with_124(start):
         (job.folder / name).touch()
     assert job.await_exit() == 124
     assert job.find("the world hung, which was crash number 3")
+
+
+def test_a_rank_that_hangs_before_its_first_rebuild_is_replaced(start):
+    job = start(*LIMIT, files=["late.3"])
+    assert moved_in(job, 2) == [2, 3]
+    job.await_lines(r"rank 3 .* hung, and did not come")
+
+
+def test_a_spare_that_hangs_is_replaced_once_it_is_needed(start):
+    holders(job := start(*LIMIT, files=["late.7"]), 1)
+    assert "has not ended" in job.pset("wait", "--timeout", "5s").stderr
+    job.await_spares()
+    assert not job.find("hung")
+    job.launchers[1].kill()
+    assert moved_in(job, "[3-9]") == [2, 3]
+    job.await_lines(r"rank 7 .* hung, and did not come")
+
+
+@pytest.mark.parametrize("from_the_start", [True, False])
+def test_a_job_whose_new_ranks_always_hang_ends_with_124(start, from_the_start):
+    job = start(*LIMIT, "--max-crashes", "3", ranks=6, files=["late"] * from_the_start)
+    if not from_the_start:
+        holders(job, 1)
+        for name in ["late", "spin"]:
+            (job.folder / name).touch()
+    assert job.await_exit() == 124
+
+
+def test_an_abort_after_the_loss_of_the_nodes_files_is_a_crash(start):
+    holders(job := start(), 1)
+    job.await_spares()
+    link, = (job.folder / "state/node1").glob("launch-*")
+    shutil.rmtree(link.resolve(), ignore_errors=True)
+    (job.folder / "abort").touch()
+    assert moved_in(job, 2) == [2, 3]
 
 
 def test_a_wait_for_spares_is_no_hang(start):

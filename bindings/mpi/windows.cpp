@@ -1,0 +1,237 @@
+#include "windows.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <mutex>
+#include <unordered_map>
+#include <utility>
+
+#include "connections.hpp"
+#include "derived.hpp"
+#include "failures.hpp"
+#include "internals.hpp"
+
+extern "C" OpalClass mca_btl_base_am_rdma_module_t_class;
+
+namespace pset::mpi {
+namespace {
+
+// A look goes through all open transfers.
+constexpr unsigned kPollsPerLook = 64;
+constexpr int kIs32Bits = 1;  // MCA_BTL_ATOMIC_FLAG_32BIT
+
+using Completion = void (*)(void* transport, void* endpoint, void* local, void* local_key,
+                            void* context, void* data, int status);
+
+// Open MPI's ways to begin a transfer differ only in the middle.
+template <typename... Middle>
+using Begin = int (*)(void* channel, void* endpoint, void* local, uint64_t remote, void* local_key,
+                      void* remote_key, Middle..., int flags, int order, Completion complete,
+                      void* context, void* data);
+
+// The end of mca_btl_base_am_rdma_module_t: a window's channel through one transport.
+struct Operations {
+  Begin<size_t> put;
+  Begin<size_t> get;
+  Begin<int, uint64_t> fetch;
+  Begin<uint64_t, uint64_t> swap;
+};
+
+struct Window {
+  std::shared_ptr<Generation> generation;
+  size_t earlier_failures = 0;
+  std::atomic<bool> is_damaged = false;
+
+  // From then on a lock may be a dead rank's, and a transfer may have been cut short.
+  bool has_met_death() const {
+    return generation->is_revoked() && !failed_ranks(earlier_failures).empty();
+  }
+};
+
+struct Transfer {
+  std::shared_ptr<Window> window;
+  void* endpoint;
+  void* local;
+  void* local_key;
+  size_t bytes_to_get;
+  Completion complete;
+  void* context;
+  void* data;
+  bool is_unsent = false;
+};
+
+std::mutex mutex;
+auto& windows = lasting<std::unordered_map<void*, std::shared_ptr<Window>>>();  // and by channel
+auto& transfers = lasting<std::unordered_set<Transfer*>>();
+Operations real;
+std::atomic<bool> has_channels = false;
+thread_local std::shared_ptr<Window> being_made;
+thread_local bool lacks_segment = false;
+
+// Whoever gets true must end it.
+bool claim(Transfer* transfer) {
+  const std::scoped_lock lock(mutex);
+  return transfers.erase(transfer) > 0;
+}
+
+void finish(void* transport, void* endpoint, void* local, void* local_key, void* context,
+            void* /*data*/, int status) {
+  auto* const transfer = static_cast<Transfer*>(context);
+  if (!claim(transfer)) return;
+  transfer->complete(transport, endpoint, local, local_key, transfer->context, transfer->data,
+                     status);
+  delete transfer;
+}
+
+template <auto kOperation, bool kGets, typename... Middle>
+int begin(void* channel, void* endpoint, void* local, uint64_t remote, void* local_key,
+          void* remote_key, Middle... middle, int flags, int order, Completion complete,
+          void* context, void* data) {
+  std::unique_lock lock(mutex);
+  const std::shared_ptr<Window> window = windows.at(channel);
+  size_t bytes = (flags & kIs32Bits) != 0 ? 4 : 8;  // of an atomic's result
+  if constexpr (sizeof...(Middle) == 1) bytes = (middle, ...);
+  const bool is_in_vain = window->is_damaged || window->has_met_death();
+  auto* const transfer =
+      new Transfer{window, endpoint, local, local_key, kGets ? bytes : 0, complete, context, data};
+  transfers.insert(transfer);
+  const auto call = real.*kOperation;
+  lock.unlock();
+  const int outcome = is_in_vain ? kUnreachable
+                                 : call(channel, endpoint, local, remote, local_key, remote_key,
+                                        middle..., flags, order, finish, transfer, nullptr);
+  // Open MPI repeats a refused put or get for ever, and aborts at a refused unlock.
+  if (outcome == kUnreachable) {
+    window->is_damaged = true;
+    lock.lock();
+    transfer->is_unsent = true;
+    return MPI_SUCCESS;
+  }
+  if (outcome == MPI_SUCCESS || !claim(transfer)) return MPI_SUCCESS;
+  delete transfer;
+  return outcome;
+}
+
+Transfer* claim_cut_transfer() {
+  const std::scoped_lock lock(mutex);
+  const auto found = std::ranges::find_if(transfers, [](const Transfer* transfer) {
+    return transfer->is_unsent ||
+           (transfer->window->has_met_death() && is_closed_for_good(transfer->endpoint));
+  });
+  return found == transfers.end() ? nullptr : transfers.extract(found).value();
+}
+
+// Their memory stays, since Open MPI still refers to it.
+int end_cut_transfers() {
+  while (const Transfer* const cut = claim_cut_transfer()) {
+    cut->window->is_damaged = true;
+    // Open MPI ignores the status of what it reads for itself, and 0 is a valid index and a free
+    // lock.
+    std::memset(cut->local, 0, cut->bytes_to_get);
+    cut->complete(nullptr, cut->endpoint, cut->local, cut->local_key, cut->context, cut->data,
+                  MPIX_ERR_PROC_FAILED);
+  }
+  return 0;
+}
+
+int unless_damaged(MPI_Win handle, int error) {
+  const std::scoped_lock lock(mutex);
+  const auto found = windows.find(handle);
+  return found != windows.end() && found->second->is_damaged ? MPIX_ERR_PROC_FAILED : error;
+}
+
+void forget(void* key) {
+  const std::scoped_lock lock(mutex);
+  windows.erase(key);
+}
+
+}  // namespace
+
+void prepare_for_windows() {
+  call_while_waiting([] {
+    thread_local unsigned polls = 0;
+    return has_channels && ++polls % kPollsPerLook == 0 ? end_cut_transfers() : 0;
+  });
+}
+
+}  // namespace pset::mpi
+
+using namespace pset::mpi;
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+void* opal_shmem_segment_attach(void* segment) {
+  static const auto attach = original(opal_shmem_segment_attach, __func__);
+  void* const memory = attach(segment);
+  if (memory == nullptr) lacks_segment = true;
+  return memory;
+}
+
+// A rank that has seen a fault removes a window's memory. Open MPI then frees the others' windows,
+// and calls that a success.
+int ompi_osc_base_select(MPI_Win handle, void** base, size_t size, int unit, MPI_Comm comm,
+                         int flavor, int* model) {
+  static const auto make = original(ompi_osc_base_select, __func__);
+  if (const auto generation = owner_of(comm))
+    being_made = std::make_shared<Window>(generation, failed_ranks().size());
+  lacks_segment = false;
+  const int error = make(handle, base, size, unit, comm, flavor, model);
+  if (const auto window = std::exchange(being_made, nullptr); window.use_count() > 1) {
+    const std::scoped_lock lock(mutex);
+    windows[handle] = window;
+  }
+  return error == MPI_SUCCESS && lacks_segment ? MPI_ERR_RMA_SHARED : error;
+}
+
+int opal_btl_base_am_rdma_create(void* transport, uint32_t flags, bool lacks_keys, char** channel) {
+  static const auto create = original(opal_btl_base_am_rdma_create, __func__);
+  const int error = create(transport, flags, lacks_keys, channel);
+  if (error != MPI_SUCCESS || !being_made) return error;
+  auto& operations =
+      reinterpret_cast<Operations*>(*channel + mca_btl_base_am_rdma_module_t_class.size)[-1];
+  const std::scoped_lock lock(mutex);
+  windows[*channel] = being_made;
+  real = std::exchange(
+      operations, {begin<&Operations::put, false, size_t>, begin<&Operations::get, true, size_t>,
+                   begin<&Operations::fetch, false, int, uint64_t>,
+                   begin<&Operations::swap, false, uint64_t, uint64_t>});
+  has_channels = true;
+  return error;
+}
+
+int opal_btl_base_am_rdma_destroy(void* channel) {
+  static const auto destroy = original(opal_btl_base_am_rdma_destroy, __func__);
+  forget(channel);
+  return destroy(channel);
+}
+
+int ompi_osc_rdma_free(MPI_Win handle) {
+  static const auto free = original(ompi_osc_rdma_free, __func__);
+  // It would use a communicator whose making the fault has failed.
+  if (being_made && being_made->generation->is_damaged()) return MPI_SUCCESS;
+  forget(handle);
+  return free(handle);
+}
+
+// These say that earlier transfers are complete, or that a lock is held.
+#define PSET_ON_WINDOW(name, parameters, arguments)                    \
+  int ompi_osc_rdma_##name parameters {                                \
+    static const auto call = original(ompi_osc_rdma_##name, __func__); \
+    return unless_damaged(handle, call arguments);                     \
+  }
+
+PSET_ON_WINDOW(fence_atomic, (int hints, MPI_Win handle), (hints, handle))
+PSET_ON_WINDOW(lock_atomic, (int kind, int rank, int hints, MPI_Win handle),
+               (kind, rank, hints, handle))
+PSET_ON_WINDOW(lock_all_atomic, (int hints, MPI_Win handle), (hints, handle))
+PSET_ON_WINDOW(unlock_atomic, (int rank, MPI_Win handle), (rank, handle))
+PSET_ON_WINDOW(flush, (int rank, MPI_Win handle), (rank, handle))
+PSET_ON_WINDOW(flush_local, (int rank, MPI_Win handle), (rank, handle))
+PSET_ON_WINDOW(unlock_all_atomic, (MPI_Win handle), (handle))
+PSET_ON_WINDOW(flush_all, (MPI_Win handle), (handle))
+PSET_ON_WINDOW(flush_local_all, (MPI_Win handle), (handle))
+PSET_ON_WINDOW(complete_atomic, (MPI_Win handle), (handle))
+
+}  // extern "C"
+#pragma GCC visibility pop

@@ -1,0 +1,33 @@
+// What ranks of the MPI library and their launcher tell each other.
+#pragma once
+
+#include "local/progress_marks.hpp"
+#include "pset.h"
+
+namespace pset {
+
+// Holds the memory's path.
+constexpr const char* kBoardVariable = "PSET_WORLD_BOARD";
+
+// A handle's claim to a place in the set that it meets on, from a meeting until the next rebuild.
+struct HeldPlace {
+  std::atomic<uint64_t> epoch;  // of that meeting's view; 0 while it holds none
+  std::array<char, PSET_MAX_NAME + 1> set;
+};
+
+struct RankEntry {
+  // It has been given communicators, and has not come to rebuild since.
+  std::atomic<bool> at_work;
+  // It is odd while the rank owes no rebuild: it is in one, or its last has succeeded, or it has
+  // closed its handle. Each call that fails changes it. It is 0 if the rank can't reach this.
+  std::atomic<uint64_t> rebuilds;
+  std::array<HeldPlace, 64> places;  // one for each open handle
+};
+
+struct RankBoard {
+  // For how long a connection to a member may go unanswered. There is no limit while it is 0.
+  std::atomic<int64_t> silence_limit_ms;
+  std::array<RankEntry, std::tuple_size_v<ProgressMarks>> ranks;  // by PSET_LOCAL_RANK
+};
+
+}  // namespace pset
