@@ -161,6 +161,8 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent) {
   if (report.kind == Report::Kind::kAborts) rank.aborted = sent;
   rank.program.hear(sender, report, sent);
   if (report.kind <= Report::Kind::kExecs) rank.warnings.hear(sender, report);
+  if (report.kind == Report::Kind::kSharedHandler && !plan_.warn_wrapper)
+    rank.warnings.hear(sender, {Report::Kind::kLibraryHandler, report.value});
 }
 
 void Ranks::note_start(const RankStarted& started) {

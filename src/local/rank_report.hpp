@@ -48,6 +48,7 @@ struct Report {
     kDropsLibrary,    // it starts a command without the preloaded library
     kMayAttach,       // only to a task's supervisor: it has libpset; `value` 0 takes that back
     kAborts,          // the sender is entering MPI_Abort
+    kSharedHandler,   // as kLibraryHandler, but a shell may also have a trap for that warning
     kFinalized,       // it has left its PMIx server
     kAttached,        // only to a task's supervisor: `value` is its id, `child` half of the job's
     kToldToStop       // likewise only to that: the sender has taken the signal `value`

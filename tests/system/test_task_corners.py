@@ -156,3 +156,13 @@ def test_retire_spares_a_node_whose_task_has_yet_to_report_a_leave(job):
     job.mark("done")
     assert done.returncode == 1 and "may be writing its results" in done.stderr
     assert job.status() == 0
+
+
+def test_no_end_by_exits_comes_while_a_task_has_yet_to_attach(job):
+    job.up(ONE)
+    job.task("PSET_RANK=0", "mark('up'); until('go'); pset.attach().leave()")
+    job.until("up")
+    ender = job.start("end", "--by-exits", stderr=subprocess.PIPE)
+    assert "waiting" in ender.stderr.readline()
+    job.mark("go")
+    assert (ender.wait(PATIENCE_S), job.status()) == (0, 0)

@@ -187,6 +187,14 @@ bool Places::has_workers() const {
   return any_process([this](ProcessId process) { return is_working(process); });
 }
 
+bool Places::is_to_come(ProcessId holder) const {
+  return directory_.processes().is_unused(holder) && exit_of(holder) == nullptr;
+}
+
+bool Places::awaits_a_rank() const {
+  return std::ranges::any_of(last_holders(), [this](ProcessId one) { return is_to_come(one); });
+}
+
 bool Places::is_exit_awaited(ProcessId process, const Bitmap& nodes) const {
   const std::optional<Cause> cause = directory_.processes().departure(process);
   if (cause != Cause::kCrashed && cause != Cause::kLeft) return false;
@@ -222,8 +230,7 @@ bool Places::can_go_on(const std::vector<StuckMeeting>& stuck, const Bitmap& nod
         [&](uint32_t /*rank*/, Slot slot) { is_blocked = is_blocked || is_working(owner(slot)); });
   }
   return !is_blocked && std::ranges::all_of(last_holders(), [&](ProcessId holder) {
-    const bool is_to_come = directory_.processes().is_unused(holder) && exit_of(holder) == nullptr;
-    return is_to_come || is_working(holder) || is_finished(holder) ||
+    return is_to_come(holder) || is_working(holder) || is_finished(holder) ||
            is_exit_awaited(holder, nodes);
   });
 }

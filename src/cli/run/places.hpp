@@ -26,6 +26,8 @@ class Places {
   [[nodiscard]] bool has_exits() const { return !exits_.empty(); }
   // A member lives, and is not just a spare that waits in the place of a finished rank.
   [[nodiscard]] bool has_workers() const;
+  // One of the layout's has neither attached nor exited, and has not been given up on.
+  [[nodiscard]] bool awaits_a_rank() const;
   // A member has gone, and a supervisor on one of these nodes may yet tell how it exited.
   [[nodiscard]] bool awaits_exit_from(const Bitmap& nodes) const;
   // Each is at a meeting that lacks only vacant ranks.
@@ -55,6 +57,7 @@ class Places {
   [[nodiscard]] bool is_finished(ProcessId holder) const;
   [[nodiscard]] bool is_any_finished() const;
   [[nodiscard]] bool is_member(ProcessId process) const;
+  [[nodiscard]] bool is_to_come(ProcessId holder) const;
   [[nodiscard]] bool is_working(ProcessId process) const;
   [[nodiscard]] bool is_exit_awaited(ProcessId process, const Bitmap& nodes) const;
   [[nodiscard]] bool any_process(const std::function<bool(ProcessId)>& test) const;

@@ -29,8 +29,9 @@ Descriptor pidfd_if_room(pid_t pid) {
 
 }  // namespace
 
-ProgramExits::ProgramExits()
-    : reports_(must(launch::Reports::open())),
+ProgramExits::ProgramExits(bool warn_wrapper)
+    : warn_wrapper_(warn_wrapper),
+      reports_(must(launch::Reports::open())),
       library_(open(library_path().c_str(), O_RDONLY | O_CLOEXEC)) {}
 
 void ProgramExits::prepare(size_t task, launch::Variables& variables) const {
@@ -51,7 +52,8 @@ bool ProgramExits::collect(const std::vector<launch::Exit>& orphans) {
   for (const launch::Exit& exit : orphans) {
     Process& orphan = processes_[exit.pid];
     orphan.reaped = exit;
-    if (orphan.task && !orphan.is_tool && !exit.killed) note_command(*orphan.task, exit);  // a kill may be our own
+    if (orphan.task && !orphan.is_tool && !exit.killed)
+      note_command(*orphan.task, exit);  // a kill may be our own
   }
   settle_candidates();
   return !reports.empty() || !orphans.empty();
@@ -83,7 +85,7 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     note_unnamed(sender, report.value);
   } else if (report.kind == kToldToStop) {
     processes_[sender].stopped_by = report.value;
-  } else if (report.kind == kLibraryHandler) {
+  } else if (report.kind == kLibraryHandler || (report.kind == kSharedHandler && !warn_wrapper_)) {
     processes_[sender].fatal_warnings.insert(report.value);
   } else if (report.kind == kOwnHandler || report.kind == kAwaitsSignal) {
     processes_[sender].fatal_warnings.erase(report.value);
@@ -93,7 +95,8 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
                        report.child,
                        {.pid = sender, .process = id, .session = std::max(getsid(sender), 0)}});
   }
-  if ((report.kind == kReaped && !processes_[report.child].is_tool) || report.kind == kReapedUnnamed || report.kind == kSuspectEnded ||
+  if ((report.kind == kReaped && !processes_[report.child].is_tool) ||
+      report.kind == kReapedUnnamed || report.kind == kSuspectEnded ||
       report.kind == kFileIsMissing)
     note_command(report.position, launch::Exit::from_wait(0, report.value));
 }

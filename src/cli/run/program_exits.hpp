@@ -17,7 +17,8 @@ namespace pset::cli {
 
 class ProgramExits {
  public:
-  ProgramExits();
+  // With `warn_wrapper`, a shell that may have a trap for a warning is taken to have one.
+  explicit ProgramExits(bool warn_wrapper);
 
   // Call it for each task before it starts.
   void prepare(size_t task, launch::Variables& variables) const;
@@ -81,6 +82,7 @@ class ProgramExits {
   void settle_candidates();
   void note_unnamed(pid_t parent, int wait_status);
 
+  bool warn_wrapper_;
   launch::Reports reports_;
   Descriptor library_;
   std::map<pid_t, Process> processes_;

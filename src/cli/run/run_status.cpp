@@ -60,7 +60,9 @@ ExitVerdict judge(Replay& replay, const admin::Status& status, const Layout& lay
   reporting.for_each([&](NodeId node) {
     if (may_hold_results(directory, node)) writing.set(node);
   });
-  const bool awaits_exit = places.awaits_exit_from(reporting);
+  // A task has a stake from its start, while its program may be long in attaching.
+  const bool awaits_exit =
+      places.awaits_exit_from(reporting) || (!reporting.empty() && places.awaits_a_rank());
   verdict.status = places.status();
   // An end with 0 is provisional, and itself waits for those who write their results.
   verdict.is_early = verdict.status != 0 && (places.has_workers() || awaits_exit);

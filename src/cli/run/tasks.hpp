@@ -111,7 +111,7 @@ class Tasks {
   Options options_;
   std::map<std::filesystem::path, launch::SupervisorLink> links_;
   std::deque<Task> tasks_;
-  ProgramExits exits_;
+  ProgramExits exits_{options_.warn_wrapper};
   std::optional<Sweeper> sweeper_;  // from the first start on
   Time served_;
   Duration waited_{};  // since a provisional end

@@ -71,7 +71,7 @@ bool tell(Report::Kind kind, int value, int child) {
 void refuse_wrong_world(int size) {
   constexpr std::string_view kWhy =
       "pset: a process exits, since its MPI would not join this job's world; to give a tool a "
-      "world of its own, put `env -u LD_PRELOAD` in front\n";
+      "world of its own, put `env -u LD_PRELOAD env -i PATH=$PATH` in front\n";
   if (launcher().world_size == 0 || launcher().world_size == size) return;
   // Nobody listens if this is a later job that has only inherited a rank's environment.
   if (!tell(Report::Kind::kCallsInit) || !tell(Report::Kind::kWrongSize)) return;

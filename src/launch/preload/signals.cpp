@@ -48,8 +48,17 @@ bool only_tidies_up(int warning, sighandler_t handler) {
          library_of(reinterpret_cast<void*>(handler)) != executable;
 }
 
+// Ksh has one handler for all its traps, and gives it to SIGILL last.
+void doubt_handler(sighandler_t handler) {
+  for (const int warning : launch::kWarnings) {
+    if (told[warning].kind == Report::Kind::kOwnHandler && told[warning].handler == handler)
+      tell_of(warning, Report::Kind::kSharedHandler);
+  }
+}
+
 // Before it is set, or the launcher could find a library's in /proc and take it for the program's.
 void note_handler(int number, sighandler_t handler) {
+  if (number == SIGILL && is_shell()) doubt_handler(handler);
   if (!launch::is_warning(number)) return;
   Told& last = told[number];
   if (handler == SIG_DFL || handler == SIG_IGN || std::exchange(last.handler, handler) == handler) {

@@ -189,3 +189,11 @@ def test_a_program_with_one_handler_for_all_signals_is_warned(start, compile_mpi
           return write(1, "ready\\n", 6) && pause();
         }""")
     warn_and_go_on(start(f"exec {program}"))
+
+
+@pytest.mark.parametrize("flags, trap", [([], ""), (["--warn-wrapper"], "trap '>warned$$' USR1")],
+                         ids=["exit", "own"])
+def test_a_warning_goes_to_ksh_only_if_it_is_asked_for(start, tmp_path, flags, trap):  # noqa: F811
+    (tmp_path / "script").write_text(f"""trap ': tidy up' EXIT; {trap}
+        echo ready; until [ -e {'warned$$' if trap else 'go'} ]; do /bin/sleep 0.05; done""")
+    warn_and_go_on(start(f"exec ksh {tmp_path}/script", *flags))
