@@ -293,6 +293,9 @@ void InPlaceMachine::arrive(Time now, const Ending& ending) {
     replace(ending, now - started_);
   } else if (crash_ && ending.kind != Kind::kOutOfTouch) {
     replace(*crash_, now - started_);
+  } else if (ending.kind == Kind::kFinished && !finished_ && !has_attached() && !job_over_) {
+    // Every rank has exited with 0 before MPI had started, and the next block's would too.
+    replace({Kind::kNoInit, ranks_.begin()->first}, now - started_);
   } else if (!finished_ || ending.kind != Kind::kFinished) {
     effects_.emplace_back(AskForBlock{});
   }  // or else the launcher only waits for the job's status

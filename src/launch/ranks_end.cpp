@@ -81,7 +81,8 @@ void Ranks::explain(const Verdict& verdict) {
     doubt_ = kUnseenExit;
   } else if (lacks_library_ && is_without_mpi() && !plan_.trust_wrapper) {
     doubt_ = kUnseenCommand;
-  } else if (plan_.is_wrapped && !has_seen_program_ && is_without_mpi() && !plan_.trust_wrapper) {
+  } else if (plan_.is_wrapped && !plan_.in_place && !has_seen_program_ && is_without_mpi() &&
+             !plan_.trust_wrapper) {
     doubt_ = kNeverStarted;
   }
   // In place, a rank that has finished does not run again.

@@ -40,6 +40,9 @@ namespace pset::launch {
   };
   if (part(0, SELFMAG) != ELFMAG) return Linkage::kNone;
   const auto file = load(ElfW(Ehdr){}, 0);
+  // A file that was cut short has lost the table that would show, and is likely to crash as it
+  // loads.
+  if (file.e_ehsize == sizeof file && file.e_shoff > image.size()) return Linkage::kDynamic;
   const auto section = [&](size_t number) {
     return load(ElfW(Shdr){}, file.e_shoff + number * sizeof(ElfW(Shdr)));
   };

@@ -56,7 +56,7 @@ def test_each_mpich_gets_as_long_a_mapping_as_it_can_read(start_world, tmp_path,
                     f"-Wl,-rpath,{ROOT}/.deps/{library}/lib"],
                    check=True, env=os.environ | {"MPICH_CC": "gcc"})
     ranks = ",".join(map(str, random.Random(1).sample(range(160), 160)))
-    world = start_world("--nodes", 8, "--wrapped", tmp_path / "probe",
+    world = start_world("--nodes", 8, "--wrapped", tmp_path / "probe", "--trust-wrapper",
                         layout=f'[[set]]\nname = "all"\nranks = "{ranks}"\n',
                         program=["bash", "-c", """[ $PMI_RANK = 0 ] || exit 0
         echo cmd=get kvsname=k key=PMI_process_mapping >&$PMI_FD; head -n 1 <&$PMI_FD"""])

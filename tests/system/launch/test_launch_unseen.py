@@ -82,10 +82,15 @@ def test_a_static_mpi_that_ignores_its_variables_fails_after_a_sound_program(
     assert start(f"{model} {WHOLE} && {build_static(tmp_path / 'deaf', DEAF_MPI)}").status() != 0
 
 
-def test_a_brief_static_mpi_that_never_calls_fails_behind_a_static_wrapper(start_world, tmp_path):
+@pytest.mark.parametrize("shell", [[], pytest.param(
+    ["sh", "-c", '"$@"; true', "sh"],
+    marks=pytest.mark.xfail(reason="it passes for a static tool", match="assert 0 != 0"))],
+    ids=["first", "behind-a-shell"])
+def test_a_brief_static_mpi_that_never_calls_fails_behind_a_static_wrapper(
+        start_world, tmp_path, shell):
     world = start_world("--nodes", 1, "--node-timeout=60s", "--process-timeout=120s",
                         layout=ONE_NODE,
-                        program=[build_static(tmp_path / "wrapper", STATIC_WRAPPER),
+                        program=[*shell, build_static(tmp_path / "wrapper", STATIC_WRAPPER),
                                  build_static(tmp_path / "deaf", DEAF_MPI)])
     eventually(lambda: world.output.read_text().count("ready") == 2)
     # Both programs run between two of the launcher's looks.
@@ -197,3 +202,10 @@ def test_a_warning_goes_to_ksh_only_if_it_is_asked_for(start, tmp_path, flags, t
     (tmp_path / "script").write_text(f"""trap ': tidy up' EXIT; {trap}
         echo ready; until [ -e {'warned$$' if trap else 'go'} ]; do /bin/sleep 0.05; done""")
     warn_and_go_on(start(f"exec ksh {tmp_path}/script", *flags))
+
+
+@only("mpich")
+def test_a_model_whose_file_was_cut_short_fails_the_job(start, model, tmp_path):  # noqa: F811
+    (tmp_path / "part").write_bytes(model.read_bytes()[:9000])
+    (tmp_path / "part").chmod(0o700)
+    assert start(f"{tmp_path}/part; echo done", "--max-crashes=1").status() != 0

@@ -445,6 +445,11 @@ def test_a_program_that_is_started_in_another_way_is_told_so(job, words):
     assert ran.returncode == 1 and "--wrapped" in ran.stderr and "hears" not in ran.stdout
 
 
+def test_a_job_ends_if_no_wrapper_starts_its_program(job):
+    ran = run_one_loop(job, "--mpi", "--wrapped", BIN / "one-loop-mpi", "--", "true")
+    assert ran.returncode == 1 and "without calling MPI_Init" in ran.stderr
+
+
 def test_several_programs_are_refused_since_a_spare_has_no_set(job):
     ran = run_one_loop(job, "--mpi", "--program", "ocean=true", "--")
     assert ran.returncode == 2 and "one program for all ranks" in ran.stderr
