@@ -103,6 +103,8 @@ void Operations::start(Time now, const admin::Submit& submit, Answer answer) {
   if (const auto* dead = std::get_if<DeclareDead>(&request.action))
     node_.told_dead(now, dead->nodes);
   enqueue(now, std::move(request), std::move(answer), submit.patience);
+  // A node that asks to be swapped may be too far away for a majority's word to come in time.
+  pending_.back().approved = std::holds_alternative<Swap>(submit.action) && node_.in_touch(now);
 }
 
 void Operations::enqueue(Time now, Action action, Answer answer, Duration patience) {

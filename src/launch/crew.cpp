@@ -116,11 +116,11 @@ void Crew::run_until(Time until) {
   if (last_ranks_ && until == Time()) last_ranks_->signal(SIGKILL);
 }
 
-void Crew::signal(int signal, uint64_t latest) {
+void Crew::signal(int signal, uint64_t latest, Time sent_to_all) {
   if (is_warning(signal)) warnings_[signal] = latest;
   if (is_warning(signal) && last_ranks_) last_ranks_->signal(signal);  // so it counts as not given
   if (!present_) return;
-  present_->ranks.signal(signal);
+  present_->ranks.signal(signal, sent_to_all);
   if (signal == SIGSTOP || signal == SIGCONT) {
     present_->stopped = signal == SIGSTOP;
   } else if (!is_warning(signal)) {
@@ -181,6 +181,7 @@ void Crew::serve(Time now) {
   Ranks& ranks = present_->ranks;
   WireUp& wire_up = present_->wire_up;
   for (const Ranks::Ended& ended : ranks.collect(now)) report(ended, now);
+  count_delay(now);
   if (const auto why = ranks.take_trouble()) events_.emplace_back(Unfit{*why});
   if (const auto why = present_->input ? present_->input->take_failure() : std::nullopt) {
     output_.say(*why);
@@ -337,6 +338,19 @@ Result<> Crew::start_rank(size_t position) {
   return present_->wire_up.connect(position, command).and_then([&](const Descriptor& /*socket*/) {
     return present_->ranks.start(command, world.size());
   });
+}
+
+void Crew::count_delay(Time now) {
+  Part& part = *present_;
+  const Duration elapsed = std::min(now - std::exchange(served_, now), kLookInterval);
+  const size_t answered = part.ranks.answered();
+  const bool is_free =
+      !part.held && !part.stopped && now < leased_until_ && part.kill_all_at == kNever;
+  const bool is_ready = part.wire_up.is_ready() && (!part.input || part.input->is_ready());
+  const bool waits = answered < part.ranks.size() || (part.starting && !is_ready);
+  const size_t steps = answered + (part.input ? part.input->steps() : 0);
+  const bool has_moved = std::exchange(part.steps, steps) != steps;
+  part.delay = is_free && waits && !has_moved ? part.delay + elapsed : Duration();
 }
 
 void Crew::look(Time now) {

@@ -28,7 +28,7 @@ class Crew {
   // The end of the lease, for all that the last world has started.
   void run_until(Time until);
   // `latest` is the number of the world that is running or is to come, wherever that is.
-  void signal(int signal, uint64_t latest);
+  void signal(int signal, uint64_t latest, Time sent_to_all = {});
   // From now on, warn() heeds what is asked of that world.
   void expect_warnings(const World& world) { asked_.begin(world); }
   // Passes on what `pset signal` has asked. Call it just after serve().
@@ -43,6 +43,8 @@ class Crew {
   void spare_detached();
   // As Ranks::doubt(), of the last world unless that has been replaced.
   [[nodiscard]] std::string_view doubt() const { return last_ranks_ ? last_ranks_->doubt() : ""; }
+  // For how long no further rank has started, though it waited only for this node's own work.
+  [[nodiscard]] Duration start_delay() const { return present_ ? present_->delay : Duration(); }
   // Null without --keep.
   [[nodiscard]] Keeper* keeper() { return keep_.get(); }
 
@@ -75,6 +77,8 @@ class Crew {
     bool stopped = false;
     Time started;
     Time looked;
+    size_t steps = 0;  // of the start, at the last serve()
+    Duration delay{};
     Time kill_all_at = kNever;
     std::map<size_t, std::string> spared;
   };
@@ -91,6 +95,7 @@ class Crew {
   void report(const Ranks::Ended& ended, Time now);
   void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);
+  void count_delay(Time now);
   void look(Time now);
   [[nodiscard]] Time next_look() const;
   [[nodiscard]] bool have_ranks_run() const;
@@ -114,6 +119,7 @@ class Crew {
   AskedWarnings asked_;
   std::set<SlotWarning> owed_;  // of those, the ones that may not have been given
   Time leased_until_;
+  Time served_;
   std::string pmix_library_;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
 };

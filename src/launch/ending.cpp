@@ -47,6 +47,7 @@ int64_t precedence(const Ending& ending) {
     case Kind::kHung:
     case Kind::kRestarted:
     case Kind::kOvertaken:
+    case Kind::kPortTaken:
       return 2;
     case Kind::kExited:
       return ending.program_gone ? 1 : 3;
@@ -72,6 +73,10 @@ bool Ending::is_crash() const {
 
 bool Ending::is_failure() const {
   return (kind >= Kind::kAborted && kind <= Kind::kTooMuchData) || kind == Kind::kNoInput;
+}
+
+bool Ending::lacks_program() const {
+  return kind == Kind::kExited && (status == kCannotExecute || status == kNotFound);
 }
 
 std::string Ending::describe() const {
@@ -107,6 +112,8 @@ std::string Ending::describe() const {
       return "stopped first in a hang";
     case Kind::kStuck:
       return "hung, and did not come to pset_mpi_rebuild";
+    case Kind::kPortTaken:
+      return "was given a PSET_ROOT_PORT that another program had";
     case Kind::kNoInput:
       return "could not be given its input";
     default:

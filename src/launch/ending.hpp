@@ -35,7 +35,8 @@ struct Ending {
     kHung,          // the world hung, and no rank had called that
     kRestarted,     // by `pset restart`
     kNoInput,       // rank 0 can't be given what earlier worlds have read
-    kStuck          // in place, the rank did not come to rebuild
+    kStuck,         // in place, the rank did not come to rebuild
+    kPortTaken      // another program had PSET_ROOT_PORT
   };
 
   // The status of a job that keeps hanging, as timeout(1) gives it.
@@ -55,6 +56,10 @@ struct Ending {
   }
   // The program's own, unless a process was lost beside it.
   [[nodiscard]] bool is_failure() const;
+  [[nodiscard]] bool lacks_program() const;
+  [[nodiscard]] bool names_a_rank() const {
+    return is_crash() || is_failure() || kind == Kind::kPortTaken;
+  }
   // Follows a rank's name: "was killed by SIGSEGV".
   [[nodiscard]] std::string describe() const;
   // The same with that name, if a rank is to blame.

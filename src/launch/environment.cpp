@@ -9,6 +9,7 @@
 #include "base/job_identity.hpp"
 #include "launch/pmix_messages.hpp"
 #include "launch/rank_variables.hpp"
+#include "launch/root_port.hpp"
 
 namespace pset::launch {
 namespace {
@@ -69,10 +70,7 @@ bool has_gpu() {
   return found;
 }
 
-bool has_gpu_or_fabric() {
-  static const bool found = has_any({"/sys/class/infiniband", "/sys/class/cxi", "/dev/kgni0"});
-  return found || has_gpu();
-}
+bool has_gpu_or_fabric() { return has_fabric() || has_gpu(); }
 
 // Each rank's MPI_Init would find out again what this node has, which takes most of a restart.
 Variables shortcuts(const std::filesystem::path& topology) {
@@ -125,14 +123,11 @@ std::filesystem::path plain_name_for(const std::filesystem::path& library,
   return link;
 }
 
-// Each world has another port, so that a replaced rank can't join the new ones, and no closed
-// connection holds it. Outgoing connections get none from that range.
 Variables root_variables(const World& world) {
-  if (!world.root) return {};
-  uint16_t port = default_port_for(world.name());
-  if (port == port_of(*world.root)) port ^= 1;
+  const std::optional<uint16_t> port = root_port_of(world);
+  if (!world.root || !port) return {};
   return {{"PSET_ROOT_ADDRESS", ip_to_string(ip_of(*world.root))},
-          {"PSET_ROOT_PORT", std::to_string(port)}};
+          {"PSET_ROOT_PORT", std::to_string(*port)}};
 }
 
 // Slurm's or Cray's libpmi would look for its own process manager.
@@ -147,6 +142,11 @@ Variables libpmi_variables(const std::filesystem::path& library) {
 }
 
 }  // namespace
+
+bool has_fabric() {
+  static const bool found = has_any({"/sys/class/infiniband", "/sys/class/cxi", "/dev/kgni0"});
+  return found;
+}
 
 Variables clear_environment() {
   Variables exported;

@@ -8,6 +8,9 @@
 
 namespace pset::launch {
 
+// Whether this node has a network on which MPI needs no TCP.
+[[nodiscard]] bool has_fabric();
+
 // Clears our own environment, which our helpers inherit. What ties us to an outer process manager
 // is dropped. What the user has exported for the program's libraries, and would break our helpers'
 // own, is returned for Plan::exported.

@@ -15,16 +15,25 @@ class Errand {
   template <class Call>
   void start(Call call) {
     auto task = std::make_shared<std::packaged_task<Answer()>>(std::move(call));
-    answer_ = task->get_future();
+    std::future<Answer> answer = task->get_future();
     start_quiet_thread([task] { (*task)(); }).detach();
+    answer_ = std::move(answer);
+  }
+
+  // For a call that the launcher can do without. False for lack of a thread, where start() throws.
+  template <class Call>
+  bool try_start(Call call) try {
+    start(std::move(call));
+    return true;
+  } catch (const std::system_error&) {
+    return false;
   }
 
   // Until its answer is taken.
   [[nodiscard]] bool is_out() const { return answer_.valid(); }
 
-  [[nodiscard]] std::optional<Answer> take() {
-    if (!is_out() || answer_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
-      return std::nullopt;
+  [[nodiscard]] std::optional<Answer> take(std::chrono::milliseconds patience = {}) {
+    if (!is_out() || answer_.wait_for(patience) != std::future_status::ready) return std::nullopt;
     return answer_.get();
   }
 

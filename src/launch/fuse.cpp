@@ -41,14 +41,14 @@ Result<Fuse> Fuse::open(const Permit& permit) {
     write_end = Descriptor(ends[1]);
     return true;
   };
-  if (!lay(fuse.stop_, SIGSTOP, fuse.first_end_) ||
+  if (!lay(fuse.stop_, SIGSTOP, fuse.kept_end_) ||
       !lay(fuse.continue_, SIGCONT, fuse.continue_end_))
     return fail_errno("make a pipe");
   return fuse;
 }
 
 std::vector<Wire> Fuse::take_wires() {
-  first_end_ = {};  // the other stays open, or the parent's death would continue the groups
+  kept_end_ = {};  // the other stays open, or the parent's death would continue the groups
   std::vector<Wire> wires;
   wires.push_back(std::move(stop_));
   wires.push_back(std::move(continue_));
@@ -56,21 +56,31 @@ std::vector<Wire> Fuse::take_wires() {
 }
 
 bool Fuse::light() {
-  if (process_ > 0 && !is_blown()) return true;
-  process_ = 0;
-  const Descriptor end = first_end_ ? std::exchange(first_end_, {}) : stop_.open_again(O_WRONLY);
-  if (!end) return false;
+  if (process_ > 0) return true;
+  if (!kept_end_) kept_end_ = stop_.open_again(O_WRONLY);
+  if (!kept_end_) return false;
   const pid_t parent = getpid();
   process_ = fork();
   if (process_ == 0) burn(*permit_, parent);
-  if (process_ > 0) setpgid(process_, 0);  // the child that shares our group is the warden
-  return process_ > 0;
+  if (process_ < 0) return false;
+  setpgid(process_, 0);  // the child that shares our group is the warden
+  kept_end_ = {};
+  return true;
 }
 
 void Fuse::blow() {
   // One that has blown may have been reaped, and its id may be another's.
   if (const pid_t process = std::exchange(process_, 0); process > 0 && !is_blown())
     kill(process, SIGKILL);
+  kept_end_ = {};
+}
+
+bool Fuse::put_out() {
+  if (is_blown()) process_ = 0;
+  Descriptor end = kept_end_ ? std::exchange(kept_end_, {}) : stop_.open_again(O_WRONLY);
+  blow();
+  kept_end_ = std::move(end);
+  return static_cast<bool>(kept_end_);
 }
 
 void Fuse::continue_groups() const {

@@ -19,10 +19,13 @@ class Fuse {
   // For a child that has just been forked, and is to tie the groups.
   [[nodiscard]] std::vector<Wire> take_wires();
 
-  // Unless it is lit already. False for lack of a process or a descriptor.
+  // Unless it has been lit since the last blow() or put_out(). False for lack of a process or a
+  // descriptor.
   [[nodiscard]] bool light();
   // Stops the groups, as soon as the process has died.
   void blow();
+  // For groups that have all been stopped otherwise. False if it had to be blown instead.
+  [[nodiscard]] bool put_out();
   [[nodiscard]] bool is_blown() const { return stop_.is_cut(); }
   void continue_groups() const;
 
@@ -32,7 +35,7 @@ class Fuse {
   const Permit* permit_;
   Wire stop_;
   Wire continue_;
-  Descriptor first_end_;  // of stop_, until it is first lit
+  Descriptor kept_end_;  // of stop_, while the fuse is neither lit nor blown
   Descriptor continue_end_;
   pid_t process_ = 0;
 };

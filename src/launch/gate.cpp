@@ -1,17 +1,19 @@
 #include "launch/gate.hpp"
 
+#include "base/duration.hpp"
 #include "launch/submit.hpp"
 
 namespace pset::launch {
 
 constexpr Duration kTimeForRoom = std::chrono::seconds(6);
+// Process timeouts. Thousands of nodes may be opening the program on one file server.
+constexpr int kTimeoutsToStart = 4;
 
 void Gate::begin(const World& world, const StartRanks& start, Time now) {
   cancel();
   step_ = Step::kPause;
   paused_until_ = now + start.pause;
-  room_due_ = paused_until_ + kTimeForRoom;
-  spares_due_ = std::min(spares_due_, now + plan_.frozen_limit);
+  spares_due_ = std::min(spares_due_, start.awaits_spares ? now + plan_.frozen_limit : now);
   swap_ = {world.set, start.suspicion};
   serve(now);
 }
@@ -20,11 +22,15 @@ void Gate::cancel() {
   step_ = Step::kShut;
   check_.reset();
   request_ = {};
-  room_request_ = {};
-  told_of_room_ = false;
+  giving_way_ = {};
+  give_way_at_ = {};
+  told_of_ = {};
+  without_room_ = {};
 }
 
 void Gate::serve(Time now) {
+  const Duration elapsed = std::min(now - std::exchange(served_, now), plan_.policy.longest_nap());
+  if (step_ == Step::kRoom) without_room_ += elapsed;
   if (step_ == Step::kPause && now >= paused_until_) step_ = Step::kRoom;
   if (step_ == Step::kRoom) await_room(now);
   if (step_ == Step::kCheck) check_health(now);
@@ -36,17 +42,50 @@ void Gate::serve(Time now) {
 void Gate::await_room(Time now) {
   if (!scratch_.lacks_room()) step_ = Step::kCheck;
   if (step_ != Step::kRoom) return;
-  const std::optional<Result<>> answer = room_request_.take();
+  const std::optional<Result<>> answer = giving_way_.take();
   if (answer && !*answer && answer->error().status == PSET_CONFLICT && scratch_.has_all_files()) {
     output_.say("this node stays, with a full /dev/shm: " + answer->error().message);
     step_ = Step::kCheck;
     return;
   }
-  if (now < room_due_) return;
-  room_due_ = now + kTimeForRoom;
-  if (!std::exchange(told_of_room_, true))
-    output_.say("this node's ranks wait for room in /dev/shm, or for a spare in its place");
-  submit(room_request_, plan_.dir, {Swap{swap_.world, "its /dev/shm is full"}});
+  constexpr std::string_view kReason = "its /dev/shm is full";
+  if (without_room_ >= kTimeForRoom) give_way(now, "room in /dev/shm", kReason);
+  leave_after_stall(without_room_, kReason);
+}
+
+void Gate::note_slow_start(Time now, Duration time) {
+  constexpr std::string_view kReason = "its ranks' start hangs";
+  if (time >= kTimeoutsToStart * plan_.frozen_limit)
+    give_way(now, "their program or input", kReason);
+  leave_after_stall(time, kReason);
+}
+
+// Each step takes a new answer, since a stopped daemon's last word may be that it is in touch.
+void Gate::note_lease(Time now, Time until, SupervisorLink& daemon) {
+  const Duration step = plan_.frozen_limit / 8;
+  if (step_ == Step::kShut || now < until || daemon.notice().held || !daemon.notice().in_touch) {
+    unleased_for_ = {};
+  } else if (daemon.is_current() && now >= asked_at_ + step) {
+    asked_at_ = now;
+    daemon.ask();
+    unleased_for_ += step;
+    if (unleased_for_ > plan_.frozen_limit)
+      give_way(now, "a lease", "it is heard, but too late for a lease");
+  }
+}
+
+void Gate::give_way(Time now, std::string_view awaited, std::string_view reason) {
+  if (step_ == Step::kShut || now < give_way_at_) return;
+  give_way_at_ = now + kTimeForRoom;
+  if (std::exchange(told_of_, awaited) != awaited)
+    output_.say(fmt::format("this node's ranks wait for {}, or for a spare in its place", awaited));
+  submit(giving_way_, plan_.dir, {Swap{swap_.world, std::string(reason)}});
+}
+
+void Gate::leave_after_stall(Duration waited, std::string_view reason) {
+  const Duration limit = plan_.policy.stall;
+  if (limit != Duration() && waited >= limit)
+    events_.emplace_back(Unfit{fmt::format("{}, even after {}", reason, format_duration(limit))});
 }
 
 void Gate::check_health(Time now) {

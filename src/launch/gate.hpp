@@ -1,21 +1,25 @@
 // What comes before a world's ranks start on this node: the pause of a retry, the health check,
 // room for the world's files, and the swap of a suspect node. A node that can't be swapped runs its
 // ranks all the same. In place, ranks start before they have a world, so the swap waits until they
-// are in one.
+// are in one. A node that holds up its world by its own trouble asks for a spare in its place, and
+// leaves the job after --stall.
 #pragma once
+
+#include <deque>
 
 #include "launch/errand.hpp"
 #include "launch/hook.hpp"
 #include "launch/output.hpp"
 #include "launch/plan.hpp"
 #include "launch/scratch.hpp"
+#include "launch/supervisor_link.hpp"
 
 namespace pset::launch {
 
 class Gate {
  public:
-  Gate(const Plan& plan, const Scratch& scratch, Output& output)
-      : plan_(plan), scratch_(scratch), output_(output) {}
+  Gate(const Plan& plan, const Scratch& scratch, Output& output, std::deque<Event>& events)
+      : plan_(plan), scratch_(scratch), output_(output), events_(events) {}
 
   void begin(const World& world, const StartRanks& start, Time now);
   // In place: our ranks are in this world.
@@ -23,6 +27,10 @@ class Gate {
   // The world is over here.
   void cancel();
   void serve(Time now);
+  // For so long no further rank has started, though it was free to.
+  void note_slow_start(Time now, Duration time);
+  // The end of the ranks' lease.
+  void note_lease(Time now, Time until, SupervisorLink& daemon);
   [[nodiscard]] int descriptor() const { return check_ ? check_->descriptor() : -1; }
   [[nodiscard]] bool is_open() const {
     return step_ == Step::kOpen || (step_ == Step::kSwap && plan_.in_place);
@@ -32,21 +40,28 @@ class Gate {
   enum class Step : uint8_t { kShut, kPause, kRoom, kCheck, kSwap, kOpen };
 
   void await_room(Time now);
+  void give_way(Time now, std::string_view awaited, std::string_view reason);
+  void leave_after_stall(Duration waited, std::string_view reason);
   void check_health(Time now);
   void swap(Time now);
 
   const Plan& plan_;
   const Scratch& scratch_;
   Output& output_;
+  std::deque<Event>& events_;
   Step step_ = Step::kShut;
   Time paused_until_;
-  Time room_due_;
+  Time give_way_at_;
+  Time served_;
+  Duration without_room_{};
   Time spares_due_ = kNever;  // those that were started with this launcher have attached by then
   Swap swap_;                 // with no reason if the node is not suspect
   std::optional<Hook> check_;
   Errand<Result<>> request_;
-  Errand<Result<>> room_request_;
-  bool told_of_room_ = false;
+  Errand<Result<>> giving_way_;
+  std::string_view told_of_;  // what the ranks wait for
+  Time asked_at_;
+  Duration unleased_for_{};  // and yet in touch
 };
 
 }  // namespace pset::launch

@@ -247,6 +247,7 @@ void Input::hand_over(const Descriptor& file) {
 }
 
 bool Input::pause(Duration length) const {
+  if (!is_ready()) ++steps_;
   bool stopped = false;
   Poller poller;
   poller.add(stop_.get(), [&] { stopped = true; });

@@ -29,6 +29,8 @@ class Input {
   // The poller wakes when it has become ready.
   void watch(Poller& poller) const;
   [[nodiscard]] bool is_ready() const { return descriptor() >= 0; }
+  // It grows until then, unless a read of the source hangs.
+  [[nodiscard]] size_t steps() const { return steps_; }
   // For the rank, once it is ready.
   [[nodiscard]] int descriptor() const { return descriptor_; }
   // Why the job must fail, once: the rank reads, and can't have the right bytes.
@@ -65,6 +67,7 @@ class Input {
   std::optional<InputMark> logged_;
   Time logged_at_;
   std::atomic<int> descriptor_ = -1;
+  mutable std::atomic<size_t> steps_ = 0;
   std::mutex mutex_;  // for refusal_
   std::optional<std::string> refusal_;
   std::thread thread_;

@@ -1,25 +1,46 @@
-// Watches this node's network interfaces. While one is down, even for too short a time for a daemon
-// to notice, a rank's new connections fail at once, and its MPI library aborts.
+// Watches this node's network interfaces and routes. While one is gone, even for too short a time
+// for a daemon to notice, a rank's new connections fail at once, and its MPI library aborts.
 #pragma once
 
 #include <cstdint>
-#include <set>
+#include <map>
+#include <span>
+#include <vector>
 
 #include "base/descriptor.hpp"
 
+struct nlmsghdr;
+
 namespace pset::launch {
+
+struct Subnet {
+  uint32_t ip = 0;
+  uint32_t mask = 0;
+
+  [[nodiscard]] bool holds(uint32_t other) const { return ((other ^ ip) & mask) == 0; }
+};
 
 class Interfaces {
  public:
   Interfaces();
 
   [[nodiscard]] int descriptor() const { return news_.get(); }
-  // True if an IPv4 address has begun or ceased to work. It does not wait.
-  [[nodiscard]] bool take_change();
+  // True if a way that the ranks may need has come or gone since the last call, however briefly.
+  // `nodes` has the addresses of their world's daemons. It does not wait.
+  [[nodiscard]] bool take_change(std::span<const uint32_t> nodes);
 
  private:
+  struct Interface {
+    bool is_running = false;
+    std::vector<Subnet> subnets;
+  };
+
+  void survey();
+  // Adds the subnets to which the message changes the way.
+  void read(const nlmsghdr& message, std::vector<Subnet>& changed);
+
   Descriptor news_;
-  std::set<uint32_t> working_;
+  std::map<unsigned, Interface> interfaces_;  // with an IPv4 address, by index
 };
 
 // Whether this address of ours is on a virtual cable, as in a container or a network namespace.

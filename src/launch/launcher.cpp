@@ -1,18 +1,22 @@
 #include "launch/launcher.hpp"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/file.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
 #include "base/overloaded.hpp"
 #include "directory/job_status.hpp"
+#include "launch/bystander.hpp"
 #include "launch/crew.hpp"
 #include "launch/exit_status.hpp"
 #include "launch/gate.hpp"
 #include "launch/in_place.hpp"
 #include "launch/interfaces.hpp"
+#include "launch/open_files.hpp"
 #include "launch/peer_watch.hpp"
+#include "launch/root_port.hpp"
 #include "launch/slots.hpp"
 #include "launch/watchdog.hpp"
 #include "wire/stream.hpp"
@@ -40,7 +44,7 @@ class Launcher {
         machine_(plan.policy),
         leavers_(plan, scratch, supervision),
         crew_(plan, scratch, output, input, leavers_, events_),
-        gate_(plan, scratch, output),
+        gate_(plan, scratch, output, events_),
         peers_(plan) {}
 
   // As processes were told, if the job has ended.
@@ -61,19 +65,25 @@ class Launcher {
       }
       report_loss(output_, supervision_);
       supervision_.serve(current_time());
+      const bool held = supervision_.notice().held;
+      membership_->note_hold(held);
+      membership_->show_life();
       membership_->serve(current_time());
       crew_.serve(current_time());
       leavers_.serve(current_time());
       if (plan_.in_place) follow_rebuilds();
       gate_.serve(current_time());
+      gate_.note_slow_start(current_time(), crew_.start_delay());
       serve_watchdog();
-      if (peers_.is_stranded()) events_.emplace_back(Unfit{fmt::format(kStranded)});
+      serve_outage(current_time());
       // Before the failures that it may explain.
-      if (interfaces_.take_change()) events_.emplace_front(Flapped{});
+      if (interfaces_.take_change(machine_.world().ips)) events_.emplace_front(Flapped{});
       if (crew_.restore_files()) events_.emplace_front(FilesRemoved{});
       const Lease lease = membership_->lease();
-      events_.emplace_back(Tick{lease});
+      gate_.note_lease(current_time(), lease.until, supervision_);
+      events_.emplace_back(Tick{lease, held});
       const bool acted = decide();
+      pass_signals_on();
       crew_.run_until(lease.until);
       if (quit_) break;
       if (std::exchange(suspending_, false)) suspend();
@@ -119,6 +129,8 @@ class Launcher {
 
   void idle() {
     supervision_.serve(current_time());
+    if (membership_) membership_->show_life();
+    pass_signals_on();
     Poller poller;
     watch(poller);
     poller.run(kTickInterval);
@@ -130,6 +142,29 @@ class Launcher {
     leavers_.signal(SIGSTOP);
     suspend_self();
     leavers_.signal(SIGCONT);
+  }
+
+  void pass_signals_on() {
+    for (const auto& [signal, sent_to_all] : bystander_.take(current_time())) {
+      leavers_.signal(signal, sent_to_all);
+      if (owed_to_crew_.erase(signal) > 0 && !quit_)
+        crew_.signal(signal, membership_->latest_world(), sent_to_all);
+    }
+  }
+
+  void serve_outage(Time now) {
+    const bool held = supervision_.notice().held;
+    const Duration outage = supervision_.out_of_touch_for();
+    if (peers_.is_stranded() && !held && outage != Duration())
+      events_.emplace_back(Unfit{fmt::format(kStranded)});
+    const bool is_long = outage > plan_.patience + plan_.frozen_limit;
+    if (!std::exchange(told_of_outage_, is_long) && is_long) {
+      output_.say(fmt::format("this node waits for a majority of the job's daemons{}",
+                              held ? ", without a limit under pset hold" : ""));
+    }
+    if (!machine_.must_free_locks() || now < look_for_locks_at_) return;
+    look_for_locks_at_ = now + plan_.frozen_limit;
+    if (const auto file = find_locked_file()) events_.emplace_back(LockHeld{*file});
   }
 
   void follow_rebuilds() {
@@ -168,6 +203,8 @@ class Launcher {
       // Here, since a Met that is ahead of it in the queue shuts the gate.
       if (auto* tick = std::get_if<Tick>(&events_.front()); tick && !gate_.is_open())
         tick->lease.clear_at = kNever;
+      if (auto* gone = std::get_if<RanksGone>(&events_.front()))
+        gone->lacked_port = was_port_taken_ || is_root_port_taken(machine_.world());
       const Time now = current_time();
       const Clocks clocks{now, now.time_since_epoch() + supervision_.notice().clock_offset};
       for (Event& event : membership_->interpret(std::move(events_.front()))) {
@@ -181,30 +218,37 @@ class Launcher {
   }
 
   void carry_out(const Effect& effect) {
-    std::visit(
-        Overloaded{
-            [&](const StartRanks& start) {
-              has_finished_ = false;
-              if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
-              watch_over(machine_.world());
-              gate_.begin(machine_.world(), start, current_time());
-              crew_.start(machine_.world(), membership_->world_file(), start.last_status);
-            },
-            [&](ReleaseRanks ranks) { crew_.release(ranks); },
-            [&](SignalRanks ranks) { crew_.signal(ranks.signal, membership_->latest_world()); },
-            [&](KillRanks) { crew_.kill(current_time(), membership_->spare_leavers()); },
-            [&](const Arrive& arrive) {
-              gate_.cancel();
-              has_finished_ = arrive.ending.kind == Ending::Kind::kFinished && !plan_.in_place;
-              membership_->arrive(arrive.ending);
-            },
-            [&](Confirm) { membership_->confirm(); },
-            [&](Linger) { membership_->linger(); },
-            [&](const EndJob& job) { membership_->end_job(job.end); },
-            [&](const Say& say) { output_.say(say.text); },
-            [&](Quit quit) { quit_ = quit; },
-        },
-        effect);
+    std::visit(Overloaded{
+                   [&](const StartRanks& start) {
+                     has_finished_ = false;
+                     was_port_taken_ = is_root_port_taken(machine_.world());
+                     if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
+                     watch_over(machine_.world());
+                     gate_.begin(machine_.world(), start, current_time());
+                     crew_.start(machine_.world(), membership_->world_file(), start.last_status);
+                   },
+                   [&](ReleaseRanks ranks) { crew_.release(ranks); },
+                   [&](SignalRanks ranks) {
+                     if (bystander_.is_open(ranks.signal)) {
+                       owed_to_crew_.insert(ranks.signal);
+                     } else {
+                       crew_.signal(ranks.signal, membership_->latest_world());
+                     }
+                   },
+                   [&](KillRanks) { crew_.kill(current_time(), membership_->spare_leavers()); },
+                   [&](const Arrive& arrive) {
+                     gate_.cancel();
+                     has_finished_ =
+                         arrive.ending.kind == Ending::Kind::kFinished && !plan_.in_place;
+                     membership_->arrive(arrive.ending);
+                   },
+                   [&](Confirm) { membership_->confirm(); },
+                   [&](Linger) { membership_->linger(); },
+                   [&](const EndJob& job) { membership_->end_job(job.end); },
+                   [&](const Say& say) { output_.say(say.text); },
+                   [&](Quit quit) { quit_ = quit; },
+               },
+               effect);
   }
 
   void wait() {
@@ -223,6 +267,7 @@ class Launcher {
   // What outlasts the Machine.
   void watch(Poller& poller) {
     leavers_.watch(poller);
+    bystander_.watch(poller);
     poller.add(signals_.get(), [this] { take_signals(); });
     poller.add(supervision_.descriptor(), [] {});
   }
@@ -232,7 +277,7 @@ class Launcher {
       const auto signal = static_cast<int>(info.ssi_signo);
       suspending_ = suspending_ || signal == SIGTSTP;
       if (signal != SIGCHLD) events_.emplace_back(Signalled{signal});
-      if (signal != SIGCHLD && signal != SIGTSTP) leavers_.signal(signal);
+      if (signal != SIGCHLD && signal != SIGTSTP) bystander_.note(signal, current_time());
     }
   }
 
@@ -250,12 +295,30 @@ class Launcher {
   std::optional<Watchdog> watchdog_;
   PeerWatch peers_;
   Interfaces interfaces_;
+  Bystander bystander_;
+  std::set<int> owed_to_crew_;  // signals, until the bystander has told who else had them
+  Time look_for_locks_at_;
+  bool told_of_outage_ = false;
+  bool was_port_taken_ = false;  // as the last world began
   std::unique_ptr<Membership> membership_;
   std::optional<int> ended_with_;
   std::optional<Quit> quit_;
   bool has_finished_ = false;  // its ranks have, and their output may be on its way
   bool suspending_ = false;    // once the machine has stopped the ranks
 };
+
+// Models need a huge `ulimit -s`. Each of our threads would reserve that, and a heap of 64 MiB, out
+// of a `ulimit -v`.
+void keep_threads_small() {
+  constexpr size_t kStackBytes = 2 << 20;
+  constexpr int kHeaps = 4;
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+  mallopt(M_ARENA_MAX, kHeaps);
+}
 
 // A fence has one part for each node.
 Result<Descriptor> claim_node(const Plan& plan) {
@@ -303,6 +366,7 @@ Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descript
 Result<int> run_launcher(Plan plan) {
   const sigset_t blocked = block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
   Descriptor signals(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
+  keep_threads_small();
   raise_file_limit();  // each slot takes six
   Result<ProgressSigns> signs = ProgressSigns::open(plan);
   if (!signs) return tl::unexpected(signs.error());

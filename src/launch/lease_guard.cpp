@@ -100,7 +100,11 @@ Result<LeaseGuard> LeaseGuard::open(Permit& permit, pid_t launcher) {
 }
 
 void LeaseGuard::tend(pid_t warden) {
-  if (fuse_.is_blown()) note_stop(warden);
+  // One that blows after this look is not lit again before the next, which its SIGCHLD brings.
+  if (fuse_.is_blown()) {
+    note_stop(warden);
+    fuse_.blow();
+  }
   const bool may_run = permit_.holds() && fuse_.light();
   if (may_run) resume(warden);
   // Read anew, since the lease may have ended during that walk.
@@ -108,12 +112,36 @@ void LeaseGuard::tend(pid_t warden) {
   const Time now = current_time();
   if (may_run && now < until) return timer_.set(std::min(until, now + kLongestSleep));
   note_stop(warden);
-  fuse_.blow();
-  // The ranks' groups first: a walk over thousands of threads would use up the lease's margin.
-  for (const pid_t rank : children_of(warden)) kill(-rank, SIGSTOP);
+  stop(warden);
   // The warden can't clear up after a dead launcher while it waits for a stopped child's exec.
-  signal_descendants(warden, getppid() == launcher_ ? SIGSTOP : SIGKILL);
+  if (getppid() != launcher_) signal_descendants(warden, SIGKILL);
   timer_.set(current_time() + kSweepInterval);
+}
+
+// By group, so that no process that is being forked misses it. If this takes long, the fuse blows.
+void LeaseGuard::stop(pid_t warden) {
+  std::set<pid_t> signalled;
+  const auto visit = [&](pid_t pid) {
+    if (const std::optional<Stop> stop = stop_of(pid)) {
+      if (!stop->is_repeated) settled_.insert(pid);
+    } else if (const pid_t group = getpgid(pid); group <= 1 || group == getpgrp()) {
+      kill(pid, SIGSTOP);
+      settled_.erase(pid);
+    } else if (signalled.insert(group).second) {
+      kill(-group, SIGSTOP);
+    }
+  };
+  // The ranks' groups first: a walk over thousands of threads would use up the lease's margin.
+  std::ranges::for_each(children_of(warden), visit);
+  const Processes family = family_of(warden);
+  std::for_each(family.begin() + 1, family.end(), visit);
+  std::erase_if(settled_, [&](pid_t pid) { return signalled.contains(getpgid(pid)); });
+  // A walk can miss processes while others come or go.
+  const bool has_all =
+      family.is_whole && !family.has_hidden && family_of(warden).seen == family.seen;
+  if (has_all && fuse_.put_out()) return;
+  fuse_.blow();
+  settled_.clear();
 }
 
 void LeaseGuard::note_stop(pid_t warden) {
@@ -134,6 +162,9 @@ void LeaseGuard::resume(pid_t warden) {
     const std::optional<Stop> stop = stop_of(one.first);
     return asked || !stop || stop->switches != one.second;
   });
+  for (const pid_t pid : std::exchange(settled_, {})) {
+    if (!asked && stop_of(pid).value_or(Stop()).is_repeated) left_alone.try_emplace(pid);
+  }
   if (left_alone.empty()) fuse_.continue_groups();
   for (const pid_t pid : family_of(warden)) {
     if (!left_alone.contains(pid)) kill(pid, SIGCONT);

@@ -5,6 +5,7 @@
 
 #include <ctime>
 #include <memory>
+#include <set>
 
 #include "base/ids.hpp"
 #include "launch/fuse.hpp"
@@ -70,6 +71,7 @@ class LeaseGuard {
   LeaseGuard(Permit& permit, pid_t launcher, SignalTimer timer, Fuse fuse)
       : permit_(permit), launcher_(launcher), timer_(timer), fuse_(std::move(fuse)) {}
   void note_stop(pid_t warden);
+  void stop(pid_t warden);
   void resume(pid_t warden);
 
   Permit& permit_;
@@ -79,6 +81,8 @@ class LeaseGuard {
   bool stopped_ = false;
   // Those that were stopped before we stopped any, and how often each had given up its core.
   std::map<pid_t, uint64_t> stopped_by_others_;
+  // Those that have taken every SIGSTOP of ours, so that one which is pending is somebody else's.
+  std::set<pid_t> settled_;
 };
 
 }  // namespace pset::launch

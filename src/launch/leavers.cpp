@@ -10,13 +10,13 @@ void Leavers::adopt(Remnant remnant) {
   if (asked_by_ != 0) ranks.signal(asked_by_);
 }
 
-void Leavers::signal(int signal) {
+void Leavers::signal(int signal, Time sent_to_all) {
   if (!is_warning(signal) && signal != SIGSTOP && signal != SIGCONT) {
     if (asked_by_ != 0 && signal == SIGINT) asked_for_ = plan_.policy.grace;
     if (asked_by_ != 0) return;
     asked_by_ = signal;
   }
-  for (Remnant& remnant : remnants_) remnant.ranks.signal(signal);
+  for (Remnant& remnant : remnants_) remnant.ranks.signal(signal, sent_to_all);
 }
 
 void Leavers::watch(Poller& poller) {

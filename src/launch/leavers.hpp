@@ -29,7 +29,7 @@ class Leavers {
   void adopt(Remnant remnant);
   [[nodiscard]] bool empty() const { return remnants_.empty(); }
   // A signal that asks them to exit also starts their --grace.
-  void signal(int signal);
+  void signal(int signal, Time sent_to_all = {});
 
   void watch(Poller& poller);
   // Reports each failure as the job's loss.

@@ -20,7 +20,7 @@ std::string cause_of(const Met& met, bool same_shape) {
   if (!same_shape) return "its members have changed";
   if (met.least.kind == Kind::kOutOfTouch) return "a node was out of touch";
   if (met.least.kind == Kind::kRestarted) return "pset restart asked for it";
-  if (met.least.is_crash() || met.least.is_failure()) return met.least.explain(met.culprit);
+  if (met.least.names_a_rank()) return met.least.explain(met.culprit);
   return "it has a new version";
 }
 
@@ -31,7 +31,7 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   const bool slept = gap > policy_.longest_nap();
   if (slept && phase_ == Phase::kRunning) stop_ranks();
   if (!slept) in_phase_ += gap;
-  if (!slept && has_ranks() && !has_lease()) unleased_for_ += gap;
+  if (!slept && has_ranks() && !has_lease() && !job_held_) unleased_for_ += gap;
   // Before the event, which the ranks' stop may explain.
   if (released_ && clocks_.now - kBriefStop >= leased_until_) lose_touch();
   if (phase_ == Phase::kStopped && clocks_.now - kLongStop >= leased_until_) lost_touch_ = true;
@@ -76,7 +76,8 @@ void Machine::on(Met& met) {
     effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
                                           to_string(world_.set), world_.size(), cause)});
   }
-  effects_.emplace_back(StartRanks{met.least.status, retries_.pause(), suspicion_.reason()});
+  effects_.emplace_back(StartRanks{met.least.status, retries_.pause(), suspicion_.reason(),
+                                   !met.least.lacks_program()});
 }
 
 std::optional<End> Machine::judge(const Met& met) {
@@ -91,19 +92,25 @@ std::optional<End> Machine::judge(const Met& met) {
   const std::string what = least.explain(met.culprit);
   const Duration lifetime = clocks_.now - started_;
   if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
-  const bool retried = least.is_failure() && retries_.excuses(least, lifetime, clocks_.now);
+  // An old member lacks the program, and so does this spare.
+  const bool is_gone = least.lacks_program() && doubt_;
+  const bool retried =
+      least.is_failure() && !is_gone && retries_.excuses(least, lifetime, clocks_.now);
   const bool crashed = retries_.counts_as_crash(least);
   if (least.is_failure() && !retried && !crashed) return End{least.exit_status(), what};
-  // Another node's outage may be what excuses ours.
-  if (least.kind == Kind::kOutOfTouch && (ending_.is_failure() || ending_.is_crash()))
+  // Another node's trouble may be what excuses our failure.
+  if ((least.kind == Kind::kOutOfTouch || least.kind == Kind::kPortTaken) &&
+      (ending_.is_failure() || ending_.is_crash()))
     excused_ = ending_;
   if (excused_ && crashes_.note_doubt(lifetime)) {
     return End{std::max(excused_->exit_status(), 1),
                fmt::format("rank {} {}, after {} restarts with no progress between", excused_->rank,
                            excused_->describe(), crashes_.count() - 1)};
   }
+  if (crashed || retried)
+    suspicion_.note(least.kind != Kind::kHung && world_.is_local(least.rank), lifetime);
+  if (retried && least.lacks_program() && world_.is_local(least.rank)) suspicion_.note_no_start();
   if (!crashed) return std::nullopt;
-  suspicion_.note(least.kind != Kind::kHung && world_.is_local(least.rank), lifetime);
   if (!crashes_.note(least, lifetime) || retried) return std::nullopt;
   return End{least.exit_status(), crashes_.explain(what)};
 }
@@ -139,6 +146,14 @@ void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < wor
 
 void Machine::on(Flapped /*flapped*/) { unsettled_until_ = clocks_.now + kAftermath; }
 
+void Machine::on(const LockHeld& lock) {
+  if (!must_free_locks()) return;
+  effects_.emplace_back(Say{fmt::format(
+      "killing this node's ranks, since they are out of touch and have locked {}", lock.file)});
+  note({Kind::kOutOfTouch});
+  kill_ranks();
+}
+
 void Machine::on(FilesRemoved /*removed*/) { lost_files_ = true; }
 
 void Machine::on(CheckpointKept /*kept*/) { kept_ = true; }
@@ -147,6 +162,11 @@ void Machine::on(RanksGone gone) {
   if (!has_ranks()) return;
   has_run_ = has_run_ || gone.ran;
   if (exit_status_) return quit();
+  // A rank of another node may have failed first, in talking to that other program.
+  if (gone.lacked_port && (ending_.is_failure() || ending_.kind == Kind::kSuperseded)) {
+    if (!excused_ && ending_.is_failure()) excused_ = ending_;
+    ending_ = {.kind = Kind::kPortTaken, .wall_time = ending_.wall_time};
+  }
   if (!doubt_) return arrive();
   phase_ = Phase::kDoubting;
 }
@@ -223,6 +243,7 @@ void Machine::on(Signalled signalled) {
 
 void Machine::on(Tick tick) {
   leased_until_ = tick.lease.until;
+  job_held_ = tick.held;
   // Each bound is true, and a later one may be longer for entries that come after this world.
   if (held_until_) held_until_ = std::min(*held_until_, tick.lease.clear_at);
   follow_lease();

@@ -59,8 +59,13 @@ struct RankFailed {
 // A rank has called MPI_Init.
 struct MpiBegan {};
 
-// One of the node's network interfaces has gone down or come up.
+// An interface or a route that the ranks may need has gone or come.
 struct Flapped {};
+
+// A stopped rank has locked this file, which its successor may need.
+struct LockHeld {
+  std::string file;
+};
 
 // Somebody has removed the launcher's files in /dev/shm, and the ranks' with them.
 struct FilesRemoved {};
@@ -70,7 +75,8 @@ struct CheckpointKept {};
 
 // No rank is left, nor anything that one started.
 struct RanksGone {
-  bool ran = true;  // each has shown that its program can start here
+  bool ran = true;           // each has shown that its program can start here
+  bool lacked_port = false;  // another program had the one on which rank 0 was to listen
 };
 
 // What the node knows of the running world's version.
@@ -101,21 +107,23 @@ struct Signalled {
 
 // Comes after each Met, and by Machine::deadline().
 struct Tick {
-  Lease lease;  // of the last Met's world
+  Lease lease;        // of the last Met's world
+  bool held = false;  // the job is under `pset hold`, as far as we know
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
 using Event =
     std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked, Confirmed,
-                 JobEnded, Unfit, Signalled, Tick, FilesRemoved, CheckpointKept>;
+                 JobEnded, Unfit, Signalled, Tick, FilesRemoved, CheckpointKept, LockHeld>;
 
 // ---- Effects ----
 
 // Those of Machine::world(). They are held until ReleaseRanks.
 struct StartRanks {
-  int last_status = 0;    // of the rank that all nodes blame for the last world's end
-  Duration pause{};       // before they may be released
-  std::string suspicion;  // why this node should give way to a spare, if it should
+  int last_status = 0;        // of the rank that all nodes blame for the last world's end
+  Duration pause{};           // before they may be released
+  std::string suspicion;      // why this node should give way to a spare, if it should
+  bool awaits_spares = true;  // for that, if the job has only just begun
 };
 
 struct ReleaseRanks {
@@ -209,6 +217,11 @@ class Machine {
   [[nodiscard]] bool holds_up_ranks() const {
     return held_until_ || !has_lease() || phase_ == Phase::kStopped || exit_status_;
   }
+  // They have had no lease for so long that any successors have used up half of their retries.
+  [[nodiscard]] bool must_free_locks() const {
+    return phase_ == Phase::kStopped && !world_.in_place && policy_.retries.limit != Duration() &&
+           unleased_for_ >= policy_.retries.limit / 2;
+  }
 
  private:
   enum class Phase : uint8_t {
@@ -226,6 +239,7 @@ class Machine {
   void on(const RankFailed& failed);
   void on(MpiBegan);
   void on(Flapped);
+  void on(const LockHeld& lock);
   void on(FilesRemoved);
   void on(CheckpointKept);
   void on(RanksGone gone);
@@ -267,12 +281,13 @@ class Machine {
   Suspicion suspicion_;
   Phase phase_ = Phase::kWaiting;
   World world_;
-  uint64_t worlds_ = 0;             // that this launcher has started
-  Ending ending_;                   // the weightiest that this world has had here
-  std::optional<Ending> excused_;   // a failure of that world that was put down to an outage
-  std::set<uint32_t> spent_;        // its ranks that have aborted, or lost a connection
-  bool uses_network_ = false;       // its ranks have MPI connections to other nodes
-  bool lost_files_ = false;         // in /dev/shm
+  uint64_t worlds_ = 0;            // that this launcher has started
+  Ending ending_;                  // the weightiest that this world has had here
+  std::optional<Ending> excused_;  // a failure of that world that was put down to an outage
+  std::set<uint32_t> spent_;       // its ranks that have aborted, or lost a connection
+  bool uses_network_ = false;      // its ranks have MPI connections to other nodes
+  bool lost_files_ = false;        // in /dev/shm
+  bool job_held_ = false;
   bool kept_ = false;               // a checkpoint in memory, since the last meeting
   bool lost_touch_ = false;         // their present stop is an outage
   Time doubtful_until_;             // the aftermath of that
@@ -280,7 +295,7 @@ class Machine {
   std::optional<Time> held_until_;  // no rank of an earlier world runs after this
   bool released_ = false;           // the ranks may have started
   Time leased_until_;               // as of the last Tick, which is all that the LeaseGuard knows
-  Duration unleased_for_{};         // of running time with ranks, since the last lease
+  Duration unleased_for_{};         // since the last lease, with ranks and no hold
   bool confirmed_ = false;          // their world, since they were last stopped
   bool has_newcomers_ = false;      // some world has had, and they may still be new
   std::optional<Doubt> doubt_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/address.hpp"
 #include "launch/member_runs.hpp"
 #include "launch/requests.hpp"
 
@@ -35,16 +36,16 @@ std::vector<NodeMap::Run> nodes_of(pset_process& reader, const pset_set& set) {
 }
 
 // In the order of their first ranks. None if one can't be found out.
-std::vector<std::string> hosts_of(const Plan& plan, const std::vector<NodeMap::Run>& runs) {
-  std::vector<std::string> names;
+std::vector<Host> hosts_of(const Plan& plan, const std::vector<NodeMap::Run>& runs) {
+  std::vector<Host> hosts;
   std::set<uint32_t> seen;
   for (const NodeMap::Run& run : runs) {
     if (!seen.insert(run.node).second) continue;
-    const std::optional<Host> host = plan.host_of(NodeId(run.node));
+    std::optional<Host> host = plan.host_of(NodeId(run.node));
     if (!host) return {};
-    names.push_back(host->name.substr(0, host->name.find(':')));
+    hosts.push_back(*std::move(host));
   }
-  return names;
+  return hosts;
 }
 
 std::string name_of(pset_process& reader, const pset_result& meeting, uint32_t rank) {
@@ -86,9 +87,12 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
               .shape = meeting.set->set->digest,
               .nodes = NodeMap(nodes),
               .long_pmi_lines = plan.long_pmi_lines,
-              .hosts = hosts_of(plan, nodes),
               .view = *meeting.view->view,
               .latest_view = [link = reader.link] { return link->read_lease().view; }};
+  for (const Host& host : hosts_of(plan, nodes)) {
+    world.hosts.push_back(host.name.substr(0, host.name.find(':')));
+    world.ips.push_back(ip_of(host.address));
+  }
   if (const int64_t value = pset_set_committed(meeting.set); value != PSET_NO_VALUE) {
     world.checkpoint = value;
   }

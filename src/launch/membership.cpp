@@ -43,8 +43,8 @@ void Membership::serve_observer(Time now) {
   }
   // Time in which we did not run counts against nobody.
   const Duration elapsed = std::min(now - std::exchange(served_, now), plan_.policy.longest_nap());
-  gone_for_ = daemon_gone_ ? gone_for_ + elapsed : Duration();
-  if (daemon_gone_ && gone_for_ >= plan_.patience) {
+  gone_for_ = daemon_gone_ && !held_ ? gone_for_ + elapsed : Duration();
+  if (daemon_gone_ && !held_ && gone_for_ >= plan_.patience) {
     events_.emplace_back(Unfit{
         fmt::format("its daemon has been gone for over {}", format_duration(plan_.patience))});
   }

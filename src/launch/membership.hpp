@@ -31,6 +31,10 @@ class Membership {
   [[nodiscard]] virtual std::map<size_t, std::string> spare_leavers() { return {}; }
   // In place: each version of the set, once our ranks have met on it.
   [[nodiscard]] virtual std::optional<World> take_rebuilt_world() { return std::nullopt; }
+  // The launcher's loop calls it in every turn.
+  virtual void show_life() {}
+  // Under `pset hold` the daemon may stay away for any time.
+  void note_hold(bool held) { held_ = held; }
   void confirm() { confirming_ = true; }
   virtual void linger() {}
   // For good, once the ranks are gone. It waits a moment for the job to hear of it.
@@ -67,6 +71,7 @@ class Membership {
   RequestHandle confirmation_;
   RequestHandle ending_;
   bool confirming_ = false;
+  bool held_ = false;
   std::optional<End> end_;
   Duration gone_for_{};
   Time served_;

@@ -2,14 +2,11 @@
 
 #include <dirent.h>
 #include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -17,7 +14,6 @@
 
 #include "base/api_handles.hpp"
 #include "base/descriptor.hpp"
-#include "launch/preload/static_mpi.hpp"
 
 namespace pset::launch {
 namespace {
@@ -72,31 +68,8 @@ ProcessState state_in(const std::string& file, pid_t thread) {
           .caught = static_cast<uint32_t>(field(34)),
           .ignored = static_cast<uint32_t>(field(33)),
           .blocked = static_cast<uint32_t>(field(32)),
-          .wait_status = static_cast<int>(field(52))};
-}
-
-struct StaticMpi {
-  Linkage linkage = Linkage::kNone;
-  bool names_variable = false;  // of its manager
-};
-
-// Reads each program once.
-StaticMpi static_mpi_of(pid_t pid) {
-  static std::map<std::tuple<dev_t, ino_t, time_t>, StaticMpi> known;
-  const Descriptor file(open(fmt::format("/proc/{}/exe", pid).c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status {};
-  if (fstat(file.get(), &status) != 0) return {};
-  const auto [entry, is_new] = known.try_emplace({status.st_dev, status.st_ino, status.st_mtime});
-  if (!is_new) return entry->second;
-  const auto size = static_cast<size_t>(status.st_size);
-  void* bytes = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0);
-  if (bytes == MAP_FAILED) return {};
-  const Linkage linkage = static_mpi_in({static_cast<const char*>(bytes), size});
-  const std::string_view setting = manager_setting(linkage);
-  entry->second = {linkage, is_static(linkage) &&
-                                memmem(bytes, size, setting.data(), setting.size() - 1) != nullptr};
-  munmap(bytes, size);
-  return entry->second;
+          .wait_status = static_cast<int>(field(52)),
+          .code_bytes = field(27) - field(26)};
 }
 
 }  // namespace
@@ -171,14 +144,5 @@ bool signal_descendants(pid_t pid, int signal) {
 }
 
 Processes all_processes() { return numbers_in("/proc"); }
-
-bool has_mpi_linked_in(pid_t pid) { return is_static(static_mpi_of(pid).linkage); }
-
-bool can_call_launcher(pid_t pid) {
-  const StaticMpi mpi = static_mpi_of(pid);
-  if (!mpi.names_variable) return false;
-  const std::string settings = '\0' + contents_of(fmt::format("/proc/{}/environ", pid));
-  return settings.find('\0' + std::string(manager_setting(mpi.linkage))) != std::string::npos;
-}
 
 }  // namespace pset::launch

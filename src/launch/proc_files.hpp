@@ -26,6 +26,7 @@ struct ProcessState {
   uint32_t ignored = 0;  // likewise
   uint32_t blocked = 0;  // likewise, by its first thread
   int wait_status = 0;   // of one that is dying; 0 if that is hidden or not yet settled
+  uint64_t code_bytes = 0;
 };
 
 struct Processes {
@@ -52,9 +53,5 @@ enum class Threads : uint8_t { kAll, kFirst };
 // False if it may have missed some.
 bool signal_descendants(pid_t pid, int signal);
 [[nodiscard]] Processes all_processes();
-// Statically, so that a preloaded library does not see its MPI_Init.
-[[nodiscard]] bool has_mpi_linked_in(pid_t pid);
-// That MPI names a variable that leads to the launcher, and the process has been given it.
-[[nodiscard]] bool can_call_launcher(pid_t pid);
 
 }  // namespace pset::launch

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "launch/linked_mpi.hpp"
 #include "launch/proc_files.hpp"
 #include "wire/stream.hpp"
 
@@ -126,7 +127,8 @@ void Ranks::hear_warden() {
     first->program.look(now, [this] { hear_reports(); });
   };
   while (const std::optional<FromWarden> message = connection.take<FromWarden>()) {
-    std::visit(Overloaded{[&](const RankStarted& started) { note_start(started); }, note_end},
+    std::visit(Overloaded{[&](const RankStarted& started) { note_start(started); }, note_end,
+                          [&](NoneLeft) { reaped_through_ = answered_; }},
                *message);
   }
   if (!connection.is_open()) answered_ = started_;
@@ -167,6 +169,7 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent) {
 
 void Ranks::note_start(const RankStarted& started) {
   Rank& rank = ranks_[answered_++];
+  answered_at_ = current_time();
   rank.pid = rank.group = started.pid;
   rank.program.note_first(started.pid);
   if (started.has_static_mpi) rank.program.note_static_mpi();
@@ -206,6 +209,7 @@ std::optional<pid_t> Ranks::warden_pid() const {
 }
 
 Processes Ranks::all_below() const {
+  if (is_none_left()) return {};
   const std::optional<pid_t> warden = warden_pid();
   if (!warden) return {.is_whole = false};
   Processes below = family_of(*warden);

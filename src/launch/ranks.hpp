@@ -37,11 +37,15 @@ class Ranks {
   // So many are, that no more can be ordered yet.
   [[nodiscard]] bool is_starting() const;
   [[nodiscard]] size_t size() const { return started_; }
+  // Of those, the ones whose program has been loaded, or has failed to be.
+  [[nodiscard]] size_t answered() const { return answered_; }
   // Why this node could not start a rank, through no fault of its command.
   [[nodiscard]] std::optional<std::string> take_trouble() { return std::exchange(trouble_, {}); }
   // A warning is owed to each rank, also to those that have yet to start. SIGSTOP, SIGCONT and
   // SIGKILL go to all that ranks have started, and any other to all that has not detached.
-  void signal(int signal);
+  // If somebody has `sent_to_all` of the node's processes, ranks that were ready don't get it
+  // twice.
+  void signal(int signal, Time sent_to_all = {});
   // For one rank.
   void warn(size_t position, int warning);
   // The rank's program, or else its first process; 0 if neither runs.
@@ -111,6 +115,7 @@ class Ranks {
   [[nodiscard]] Look look_at(Rank& rank, bool is_silent, Time now, Duration elapsed);
   // 0 if it has died, and nothing if that is unknown. `warden_` has the backstop's.
   [[nodiscard]] std::optional<pid_t> warden_pid() const;
+  [[nodiscard]] bool is_none_left() const { return reaped_through_ == started_; }
   // But for the spared ranks' processes.
   [[nodiscard]] Processes all_below() const;
   [[nodiscard]] Processes attached(Processes processes) const;
@@ -119,6 +124,7 @@ class Ranks {
   [[nodiscard]] Duration time_for_a_program_to_show() const;
   [[nodiscard]] bool awaits_last_words(const std::vector<Ended>& failures);
   void explain(const Verdict& verdict);
+  void give_up_looking();
   void linger(const std::vector<pid_t>& left, bool is_clean_end);
 
   const Plan& plan_;
@@ -142,7 +148,10 @@ class Ranks {
   std::string_view doubt_;
   std::string last_error_;  // with which a rank could not start
   std::optional<std::string> trouble_;
-  std::set<pid_t> strays_;  // the sessions in which a lost warden may have left something
+  std::set<pid_t> strays_;     // the sessions in which a lost warden may have left something
+  size_t reaped_through_ = 0;  // nothing is left of so many ranks, by the warden's word
+  Duration blind_for_{};       // to what they have left
+  Time answered_at_;           // last
   Time collected_;
   Time heard_;       // all reports until then
   Duration turn_{};  // between the last two calls of collect()

@@ -91,6 +91,7 @@ void Ranks::explain(const Verdict& verdict) {
 
 // A rank that has exited may have left a program in the background.
 Duration Ranks::time_for_a_program_to_show() const {
+  if (is_none_left()) return {};
   const std::optional<pid_t> warden = warden_pid();
   Processes orphans = warden ? children_of(*warden) : Processes{.is_whole = false};
   for (const Rank& rank : ranks_) std::erase(orphans.seen, rank.group);
@@ -121,6 +122,13 @@ void Ranks::linger(const std::vector<pid_t>& left, bool is_clean_end) {
   if (!step.loss.empty()) is_clean_end ? output_.note_loss(step.loss) : output_.say(step.loss);
 }
 
+void Ranks::give_up_looking() {
+  constexpr std::string_view kWhy =
+      "killed what ranks had left running (--linger), and had no descriptor to see what it was";
+  plan_.linger == Duration() ? output_.say(kWhy) : output_.note_loss(kWhy);
+  kill_living();
+}
+
 bool Ranks::is_without_mpi() const {
   return std::ranges::all_of(ranks_, [](const Rank& rank) {
     return rank.program.history().mpi.stage == Stage::kUnknown && !rank.program.has_called_init();
@@ -144,6 +152,8 @@ bool Ranks::clear() {
     Processes left = awaited(all_below());
     // The last one may have forked and exited between the walk and the look at it.
     if (left.is_none()) left = awaited(all_below());
+    blind_for_ = left.is_whole ? Duration() : blind_for_ + turn_;
+    if (blind_for_ >= std::max(plan_.linger, plan_.frozen_limit)) give_up_looking();
     if (!asked_) linger(left.seen, true);
     if (!left.is_none()) return false;
     hear_reports();  // the last of them may have been a program
@@ -163,7 +173,7 @@ bool Ranks::clear() {
   }
   reports_ = {};  // or what has detached would wait for us to read its reports
   // Without a warden the leftovers have not finished, but been killed.
-  if (!killing_) return warden_pid().value_or(0) != 0;
+  if (!killing_) return is_none_left() || warden_pid().value_or(0) != 0;
   dismiss_warden();
   return false;
 }

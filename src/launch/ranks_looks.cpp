@@ -1,6 +1,7 @@
 // What only /proc shows of a rank: that it is stopped, or has an MPI that does not call us.
 #include <span>
 
+#include "launch/linked_mpi.hpp"
 #include "launch/ranks.hpp"
 
 namespace pset::launch {

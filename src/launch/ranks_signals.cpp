@@ -10,10 +10,15 @@ void Ranks::owe_to_starting(int signal) {
     ranks_[position].missed.push_back(signal);
 }
 
-void Ranks::signal(int signal) {
+void Ranks::signal(int signal, Time sent_to_all) {
   hear_warden();  // the id of a process that has been reaped may be another's
+  const bool have_it = answered_ == started_ && answered_at_ < sent_to_all;
   if (is_warning(signal)) {
-    for (size_t position = 0; position < ranks_.size(); ++position) warn(position, signal);
+    for (size_t position = 0; position < ranks_.size(); ++position) {
+      ranks_[position].warnings.assume_sent(have_it ? signal : 0);
+      warn(position, signal);
+      ranks_[position].warnings.assume_sent(0);
+    }
     return;
   }
   if (signal == SIGSTOP || signal == SIGCONT) {
@@ -26,6 +31,7 @@ void Ranks::signal(int signal) {
   }
   const bool asks = signal != SIGKILL;
   if (asks) asked_ = true;
+  if (have_it) return;
   owe_to_starting(signal);
   // By group, so that no process that is being forked misses it, and none gets it twice.
   std::set<pid_t> groups;

@@ -1,13 +1,15 @@
 #include "launch/retries.hpp"
 
 #include "launch/crashes.hpp"
-#include "launch/process.hpp"
 
 namespace pset::launch {
 namespace {
 
 constexpr Duration kFirstPause = std::chrono::seconds(1);
 constexpr Duration kLongestPause = std::chrono::seconds(30);
+// The swap of a failing rank's node is a fault too, and a program that always fails must not be
+// tried on every spare.
+constexpr uint32_t kMostRenewals = 3;
 
 // The other failures come of how the program was built or started, which no wait mends.
 bool is_own_status(const Ending& ending) {
@@ -18,12 +20,15 @@ bool is_own_status(const Ending& ending) {
 }  // namespace
 
 void Retries::note_fault() {
-  note_progress();
+  if (first_failure_ && ++renewals_ <= kMostRenewals) first_failure_.reset();
   follows_fault_ = true;
+  pause_ = {};
 }
 
 void Retries::note_progress() {
   follows_fault_ = false;
+  lacked_program_ = false;
+  renewals_ = 0;
   first_failure_.reset();
   pause_ = {};
 }
@@ -32,10 +37,9 @@ bool Retries::excuses(const Ending& failure, Duration lifetime, Time now) {
   if (lifetime >= Crashes::kLongLife) note_progress();
   if (!first_failure_) first_failure_ = now;
   pause_ = std::clamp(2 * pause_, kFirstPause, kLongestPause);
-  const bool is_missing = failure.kind == Ending::Kind::kExited &&
-                          (failure.status == kCannotExecute || failure.status == kNotFound);
-  return follows_fault_ && is_own_status(failure) && !is_missing &&
-         now - *first_failure_ < policy_.limit;
+  // No wait brings a program back, but a spare in that node's place may have it.
+  if (failure.lacks_program() && std::exchange(lacked_program_, true)) return false;
+  return follows_fault_ && is_own_status(failure) && now - *first_failure_ < policy_.limit;
 }
 
 bool Retries::counts_as_crash(const Ending& ending) const {

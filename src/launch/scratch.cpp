@@ -9,6 +9,7 @@
 
 #include "launch/connection.hpp"
 #include "launch/environment.hpp"
+#include "launch/errand.hpp"
 #include "launch/random_name.hpp"
 #include "wire/stream.hpp"
 
@@ -25,6 +26,7 @@ constexpr const char* kLastingFolder = "1";
 constexpr uint64_t kLeastRoomBytes = 256 << 10;
 // What a world frees at its end may be taken again at once.
 constexpr Duration kSteadyRoomTime = std::chrono::seconds(1);
+constexpr std::chrono::seconds kTimeToUnlink{2};
 
 // What the libraries that can't be told to use our folder call their files.
 bool is_mpi_name(const std::string& name) {
@@ -180,7 +182,10 @@ std::vector<std::string> Scratch::remains() const {
 
 void Scratch::remove_remains(const std::vector<std::string>& words) {
   remove_with_litter(words.at(0), {std::stol(words.at(2)), std::stol(words.at(3))}, true);
-  unlink(words[1].c_str());
+  // The link's disk may hang, and the job waits for the launcher's last report.
+  Errand<int> removal;
+  if (removal.try_start([link = words[1]] { return unlink(link.c_str()); }))
+    std::ignore = removal.take(kTimeToUnlink);
 }
 
 }  // namespace pset::launch

@@ -18,7 +18,9 @@ constexpr std::string_view kContactPrefix = "pset launch --set ";
 Result<> Slots::begin(const pset_view* first) {
   settled_ = first != nullptr && first->view->all_meetings(plan_.set) > 0;
   if (Result<> alone = check_only_world(0); !alone) return alone;
-  pset_options options{.directory = plan_.dir.c_str(), .role = PSET_ROLE_LAYOUT};
+  // A launcher whose loop is blocked must lose its slots, or every meeting would wait for it.
+  pset_options options{
+      .directory = plan_.dir.c_str(), .role = PSET_ROLE_LAYOUT, .manual_heartbeat = 1};
   pset_process* process = nullptr;
   pset_request* request = nullptr;
   pset_status status = PSET_OK;
@@ -45,6 +47,10 @@ void Slots::serve(Time now) {
   for (Slot& slot : slots_) {
     if (!over_ && (admitted_ || &slot == slots_.data())) serve(slot);
   }
+}
+
+void Slots::show_life() {
+  for (const Slot& slot : slots_) pset_heartbeat(slot.process.get());
 }
 
 // The first world to finish would end the job under the others, so a job has one: that of the first

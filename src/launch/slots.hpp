@@ -16,6 +16,7 @@ class Slots : public Membership {
   void serve(Time now) override;
   [[nodiscard]] Lease lease() override { return lease_.read(); }
   void arrive(const Ending& ending) override;
+  void show_life() override;
   void linger() override { lingering_ = true; }
   void leave() override;
 

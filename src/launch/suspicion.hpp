@@ -14,15 +14,21 @@ class Suspicion {
   // Halfway to the job's end, so that the node's successor has the other half to prove itself in.
   explicit Suspicion(uint32_t max_crashes) : limit_(std::max((max_crashes + 1) / 2, 2U)) {}
 
-  // A crash has ended a world after `lifetime`.
+  // A crash, or a failure that is tried again, has ended a world after `lifetime`.
   void note(bool here, Duration lifetime) {
+    lacks_program_ = false;
     if (here) ++crashes_;
     if (!here && lifetime >= Crashes::kLongLife) clear();
   }
-  void clear() { crashes_ = 0; }
+  void note_no_start() { lacks_program_ = true; }
+  void clear() {
+    crashes_ = 0;
+    lacks_program_ = false;
+  }
 
   // Why the node should be swapped; empty if it should not.
   [[nodiscard]] std::string reason() const {
+    if (lacks_program_) return "its program can't start";
     if (crashes_ < limit_) return "";
     return fmt::format("{} crashes or hangs began there with no checkpoint between", crashes_);
   }
@@ -30,6 +36,7 @@ class Suspicion {
  private:
   uint32_t limit_;
   uint32_t crashes_ = 0;
+  bool lacks_program_ = false;
 };
 
 }  // namespace pset::launch

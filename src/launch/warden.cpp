@@ -116,7 +116,7 @@ class Warden {
       poller.run(kTieInterval);
       take_signals(signals_);
       tie_groups();
-      reap(note);
+      if (!reap(note) && std::exchange(owes_none_left_, false)) tell(NoneLeft{});
     }
     kill_all_below(signals_, note);
   }
@@ -148,6 +148,7 @@ class Warden {
           return start(order);
         });
     files_.clear();
+    owes_none_left_ = true;
     tell(started ? *started
                  : RankStarted{.error = started.error().message,
                                .is_commands_fault = started.error().status == PSET_BAD_ARGUMENT});
@@ -187,6 +188,7 @@ class Warden {
   GroupTies ties_;
   Time sweep_at_;
   bool dismissed_ = false;
+  bool owes_none_left_ = false;
 };
 
 }  // namespace

@@ -37,7 +37,12 @@ struct ProcessEnded {
   PSET_FIELDS(pid, status, killed, has_reaped)
 };
 
-using FromWarden = std::variant<RankStarted, ProcessEnded>;
+// The warden has reaped its last child. A launcher that is out of descriptors can't see that.
+struct NoneLeft {
+  PSET_FIELDS()
+};
+
+using FromWarden = std::variant<RankStarted, ProcessEnded, NoneLeft>;
 
 // `remains` is from Scratch::remains().
 [[nodiscard]] Result<std::unique_ptr<Helper>> start_warden(const std::vector<std::string>& remains,

@@ -39,7 +39,7 @@ void Warnings::give(const std::vector<pid_t>& processes, bool or_below,
     const Report::Kind kind = told != handlers_.end() ? told->second : inherited;
     if (kind == kAwaitsSignal ||
         (kind == kOwnHandler && (state.caught >> (warning - 1) & 1) != 0)) {
-      if (!state.dead && kill(pid, warning) == 0) recipients_[warning] = pid;
+      if (!state.dead && (warning == sent_ || kill(pid, warning) == 0)) recipients_[warning] = pid;
     } else if (or_below) {
       for (const pid_t child : children_of(pid, Threads::kFirst)) offer(warning, child, kind);
     }

@@ -13,6 +13,8 @@ namespace pset::launch {
 class Warnings {
  public:
   void owe(int warning) { recipients_[warning] = 0; }
+  // Until this is called with 0, give() takes a process that is ready to have had that warning.
+  void assume_sent(int warning) { sent_ = warning; }
   // A process has turned out to be the program, so it is owed what went to another.
   void owe_again(pid_t program);
   [[nodiscard]] bool has_given(int warning) const;
@@ -30,6 +32,7 @@ class Warnings {
   std::map<int, pid_t> recipients_;                         // 0 while it is owed
   std::map<std::pair<pid_t, int>, Report::Kind> handlers_;  // the last report for each warning
   std::set<int> doubtful_;
+  int sent_ = 0;
 };
 
 }  // namespace pset::launch

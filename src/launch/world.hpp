@@ -49,7 +49,8 @@ struct World {
   PSET_FIELDS(set, stamp, restarts, checkpoint, shape, nodes, local, in_place, long_pmi_lines, root,
               hosts)
 
-  // The launcher's helpers get neither of these.
+  // The launcher's helpers get none of these.
+  std::vector<uint32_t> ips;          // of those nodes' daemons
   View view;                          // at its meeting
   std::function<View()> latest_view;  // for any thread
 

@@ -16,7 +16,7 @@ std::optional<WorldEnd> explain(const Set& world, const Ending& cause, const Dir
   }
   if (cause.kind == Ending::Kind::kHung)
     return WorldEnd{world.id, cause, std::nullopt, cause.explain("")};
-  if (!cause.is_crash() && !cause.is_failure()) return std::nullopt;
+  if (!cause.names_a_rank()) return std::nullopt;
   if (cause.rank >= world.members.size()) return std::nullopt;
   const ProcessId slot = world.members.at(cause.rank);
   const NodeId node = directory.process(slot).value_or(ProcessRecord()).node;

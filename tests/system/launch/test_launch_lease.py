@@ -13,6 +13,7 @@ import time
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually, is_running, is_stopped, stat_fields
+from launched_nodes import loading_everywhere
 from test_launch import PMI_BARRIER, PMI_INIT
 from test_launch_pauses import QUIET_RANK, check_it_goes_on, filter_packets, send
 from test_shortage import ran_in_own_network
@@ -108,6 +109,57 @@ def test_a_lease_that_returns_continues_no_rank_that_others_have_stopped(start_w
         os.kill(pid, signal.SIGCONT)
         eventually(lambda: not is_stopped(ours))
         assert is_stopped(theirs)
+
+
+def test_a_stop_that_comes_during_psets_own_outlasts_it(start_world):
+    world = start_world(script=QUIET_RANK)
+    theirs, ours = (rank["pid"] for rank in world.ranks()[4:])
+    backstop = int(stat_fields(stat_fields(ours)[1])[1])
+    world.cluster.json("hold")
+    os.kill(world.launcher_pid(2), signal.SIGSTOP)
+    eventually(lambda: is_stopped(theirs) and is_stopped(ours))
+    sweeps = sleeps_of(backstop)
+    eventually(lambda: sleeps_of(backstop) > sweeps + 5)
+    os.kill(theirs, signal.SIGSTOP)
+    eventually(lambda: sleeps_of(backstop) > sweeps + 10)
+    os.kill(world.launcher_pid(2), signal.SIGCONT)
+    eventually(lambda: not is_stopped(ours))
+    assert is_stopped(theirs)
+
+
+def sleeps_of(pid):
+    with open(f"/proc/{pid}/status") as status:
+        return int(status.read().partition("\nvoluntary_ctxt_switches:")[2].split()[0])
+
+
+def test_ranks_go_on_whenever_the_fuse_dies(make_cluster, tmp_path, preload):
+    """The fuse is killed just after one of the backstop's looks at it."""
+    racing = preload(r"""#define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <poll.h>
+        #include <signal.h>
+        #include <unistd.h>
+        static pid_t fuse;
+        pid_t fork(void) { return fuse = ((pid_t(*)(void))dlsym(RTLD_NEXT, "fork"))(); }
+        int poll(struct pollfd* files, nfds_t count, int ms) {
+          static int is_first_look;
+          int (*real)(struct pollfd*, nfds_t, int) = dlsym(RTLD_NEXT, "poll");
+          const int ready = real(files, count, ms);
+          if (fuse > 0 && is_first_look && files->events == 0 && !ready && unlink("%s") == 0) {
+            kill(fuse, SIGKILL);
+            real(&(struct pollfd){files->fd}, 1, -1);
+          }
+          is_first_look = ms != 0;
+          return ready;
+        }""" % (tmp_path / "race"))
+    cluster, _, rank = launch_one_rank(make_cluster, prefix=loading_everywhere(racing))
+    backstop = int(stat_fields(stat_fields(rank)[1])[1])
+    cluster.json("hold")
+    (tmp_path / "race").touch()
+    eventually(lambda: not (tmp_path / "race").exists())
+    turns = sleeps_of(backstop)
+    eventually(lambda: sleeps_of(backstop) > turns + 5)
+    eventually(lambda: stat_fields(rank)[0] == "S")
 
 
 def test_an_mpi_world_goes_on_after_most_daemons_have_stalled(start_world):

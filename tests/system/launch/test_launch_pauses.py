@@ -101,6 +101,43 @@ def test_a_schedulers_warning_reaches_the_ranks(start_world, shell_rank, name):
     world.finish()
 
 
+COUNTING_RANK = """import os, signal
+heard, told = os.pipe2(0)
+os.set_blocking(told, False)
+signal.set_wakeup_fd(told)
+for number in signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM:
+    signal.signal(number, lambda *_: None)
+print('{"rank": %s, "restarts": 0, "pid": %d}' % (os.environ["PSET_WORLD_RANK"], os.getpid()))
+while True:
+    print("heard", signal.Signals(os.read(heard, 1)[0]).name)"""
+
+
+def family_of(pid):
+    """Children come before their parents."""
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return [member for child in children for member in family_of(int(child))] + [pid]
+
+
+@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGTERM], ids=["USR1", "TERM"])
+@pytest.mark.parametrize("name", ["", "pset"], ids=["every-process", "psets-own"])
+def test_a_signal_to_many_processes_reaches_a_rank_once(start_world, number, name):
+    world = start_world("--grace", "50s", program=[sys.executable, "-uc", COUNTING_RANK],
+                        layout='[[set]]\nname = "all"\nranks = "0"\n')
+    rank = world.ranks(size=1)[0]["pid"]
+    chosen = [pid for pid in family_of(world.launcher_pid(0))
+              if name in Path(f"/proc/{pid}/comm").read_text()]
+    if rank in chosen:  # first, since two that are pending count as one
+        os.kill(rank, number)
+        eventually(lambda: number.name in world.output.read_text())
+    send([pid for pid in chosen if pid != rank], number)
+    os.kill(world.launcher_pid(0), signal.SIGUSR2)
+    eventually(lambda: "SIGUSR2" in world.output.read_text())
+    os.kill(world.launcher_pid(0), signal.SIGUSR2)
+    eventually(lambda: world.output.read_text().count("SIGUSR2") == 2)
+    assert world.output.read_text().count(number.name) == 1
+    os.kill(rank, signal.SIGKILL)
+
+
 def test_ranks_can_trap_what_the_batch_script_ignores(start_world):
     def ignore():
         for number in signal.SIGUSR1, signal.SIGTERM:

@@ -102,6 +102,15 @@ TEST(Retries, PausesDoubleUntilTheTimeIsUp) {
   EXPECT_EQ(retries.pause(), 0s);
 }
 
+TEST(Retries, SwapsDoNotRenewTheTimeForEver) {
+  Retries retries({.limit = 2min});
+  int tries = 0;
+  for (Time now; retries.note_fault(), tries < 99 && retries.excuses(kFailure, {}, now);
+       now += 2min)
+    ++tries;
+  EXPECT_EQ(tries, 4);
+}
+
 TEST(Retries, OnlyAFailureSoonAfterAFaultIsExcused) {
   Retries retries({.limit = 2min});
   EXPECT_FALSE(retries.excuses(kFailure, 1s, {}));
@@ -109,6 +118,7 @@ TEST(Retries, OnlyAFailureSoonAfterAFaultIsExcused) {
   retries.note_progress();
   EXPECT_FALSE(retries.excuses(kFailure, 1s, {}));
   retries.note_fault();
+  EXPECT_TRUE(retries.excuses({Kind::kExited, 0, 127}, 1s, {}));
   EXPECT_FALSE(retries.excuses({Kind::kExited, 0, 127}, 1s, {}));
   EXPECT_FALSE(retries.excuses({Kind::kAborted, 0, 0}, 1s, {}));
   EXPECT_FALSE(retries.excuses({Kind::kUnfinalized, 0, 1}, 1s, {}));

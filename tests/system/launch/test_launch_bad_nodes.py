@@ -1,0 +1,237 @@
+"""With a sound spare at hand, no trouble of one node's own costs the job."""
+
+import contextlib
+import fcntl
+import os
+import re
+import resource
+import shutil
+import signal
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BIN, eventually
+from launched_nodes import Nodes, loading_everywhere
+
+EXT4_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
+# Root is not bound by RLIMIT_NPROC.
+SHORTAGE = r"""#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <unistd.h>
+int pthread_create(void* a, void* b, void* c, void* d) {
+  int (*real)(void*, void*, void*, void*) = dlsym(RTLD_NEXT, "pthread_create");
+  return access("no-threads", F_OK) == 0 ? EAGAIN : real(a, b, c, d);
+}
+pid_t fork(void) {
+  pid_t (*real)(void) = dlsym(RTLD_NEXT, "fork");
+  return access("no-processes", F_OK) == 0 ? errno = EAGAIN, -1 : real();
+}"""
+OWN_SHM = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs -o size=64m none /dev/shm; exec "$@"',
+           "sh"]
+
+
+def run(*command):
+    subprocess.run(list(map(str, command)), check=True)
+
+
+def fill(folder):
+    for size in 1 << 20, 1 << 10:
+        with contextlib.suppress(OSError), open(folder / f"filler{size}", "wb", 0) as file:
+            while file.write(bytes(size)):
+                pass
+
+
+class BadNode:
+    """Readies a node for one kind of trouble. Each of KINDS is a method that begins it."""
+    KINDS = ["full_disk", "failed_disk", "hung_disk", "hung_mount", "full_shm", "no_descriptors",
+             "no_threads", "no_processes", "missing_program", "failing_program"]
+
+    def __init__(self, nodes, node, kind, program, undo):
+        if os.geteuid() != 0:
+            pytest.skip("it takes root, to mount")
+        self.nodes, self.node, self.dir, self.undo = nodes, node, nodes.job.dir(node), undo
+        self.prefix = OWN_SHM if kind == "full_shm" else []
+        store = nodes.folder / "store"
+        store.mkdir()
+        self.program = Path(shutil.copy(program, store))
+        if kind.endswith("disk"):
+            self._mount_disk(nodes.folder / "image")
+        if kind == "hung_mount":
+            self._mount_store(store, nodes.folder / "shared")
+
+    def _mount_disk(self, image):
+        self.dir.mkdir()
+        run("mkfs.ext4", "-q", "-m0", image, "16M")
+        run("mount", "-o", "loop", image, self.dir)
+        self.undo.callback(run, "umount", "--lazy", self.dir)
+        (self.dir / "lost+found").rmdir()
+        self.dir.chmod(0o700)
+
+    def _mount_store(self, store, point):
+        point.mkdir()
+        self.server = subprocess.Popen(["bindfs", "-f", "-o", "kernel_cache", store, point])
+        self.undo.callback(run, "umount", "--lazy", point)
+        self.undo.callback(self.server.wait)
+        self.undo.callback(self.server.kill)
+        self.program = point / self.program.name
+        eventually(self.program.exists)
+        self.program.read_bytes()  # a running rank then needs nothing of the mount
+
+    def full_disk(self):
+        fill(self.dir)
+
+    def failed_disk(self):
+        disk = os.open(self.dir, os.O_RDONLY)
+        fcntl.ioctl(disk, EXT4_SHUTDOWN, WITHOUT_FLUSH)
+        os.close(disk)
+
+    def hung_disk(self):
+        run("fsfreeze", "--freeze", self.dir)
+        self.undo.callback(run, "fsfreeze", "--unfreeze", self.dir)
+
+    def hung_mount(self):
+        self.server.send_signal(signal.SIGSTOP)
+
+    def full_shm(self):
+        fill(Path(f"/proc/{self.nodes.launchers[self.node].pid}/root/dev/shm"))
+
+    def no_descriptors(self):
+        resource.prlimit(self.nodes.launchers[self.node].pid, resource.RLIMIT_NOFILE, (16, 16))
+
+    def no_threads(self):
+        (self.nodes.folder / "no-threads").touch()
+
+    def no_processes(self):
+        (self.nodes.folder / "no-processes").touch()
+
+    def missing_program(self):
+        self.program.unlink()
+
+    def failing_program(self):
+        self.program.unlink()
+        self.program.symlink_to(shutil.which("false"))
+
+
+@pytest.fixture
+def undo(make_cluster):
+    """What it holds is done before the cluster goes, whose processes may wait for a disk."""
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture(scope="module", params=["restarted", "in-place"])
+def program(request, compile_mpi):
+    if request.param == "restarted":
+        return compile_mpi("open-mpi-4", Path(__file__).with_name("probe.c").read_text())
+    if not (BIN / "mpi-hangs").exists():
+        pytest.skip("Open MPI 5 is missing")
+    return BIN / "mpi-hangs"
+
+
+def whole_worlds(nodes):
+    """How many have had both ranks at work."""
+    said = re.findall(r'"restarts": \d+|holds \d in coupled@(?:\d+)', nodes.output())
+    worlds = [re.search(r"\d+$", words)[0] for words in said]
+    return sum(worlds.count(world) == 2 for world in set(worlds))
+
+
+def kill_rank(nodes, node):
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            settings = (process / "environ").read_bytes()
+            if b"PSET_WORLD_RANK=" in settings and b"=%s\0" % nodes.job.dir(node) in settings:
+                os.kill(int(process.name), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("role", ["member", "spare"])
+@pytest.mark.parametrize("kind", BadNode.KINDS)
+def test_a_bad_node_costs_no_job(make_cluster, undo, preload, program, kind, role):
+    nodes = Nodes(make_cluster(), 3 if role == "member" else 4)
+    bad = BadNode(nodes, 1 if role == "member" else 3, kind, program, undo)
+    nodes.begin("--process-timeout", "2s" if kind == "hung_mount" else "5s")
+    for node in nodes.job.nodes:
+        if node == bad.node:
+            nodes.launch(node, bad.program, ".", prefix=bad.prefix + loading_everywhere(preload(SHORTAGE)))
+        else:
+            nodes.launch(node, program, ".")
+        if node >= 2:  # the spare that has come first is taken first
+            nodes.expect(lambda: whole_worlds(nodes))
+            nodes.await_spares(node - 2)
+    before = whole_worlds(nodes)
+    getattr(bad, kind)()
+    if role == "member":
+        kill_rank(nodes, 1)
+    else:
+        nodes.launchers[1].kill()
+    nodes.expect(lambda: whole_worlds(nodes) > before)
+    if program.name == "mpi-hangs":
+        nodes.pset("end")
+    (nodes.folder / "stop").touch()
+    assert nodes.status_of(2) == 0
+
+
+def test_a_hung_mount_stops_no_rank_that_does_not_need_it(make_cluster, undo):
+    nodes = Nodes(make_cluster(), 2)
+    bad = BadNode(nodes, 1, "hung_mount", shutil.which("sh"), undo)
+    nodes.begin().launch_all(bad.program, "-c", "while sleep 0.1; do echo in $PSET_RESTARTS; done")
+    nodes.await_words("in 0", 20)
+    bad.hung_mount()
+    nodes.await_words("in 0", nodes.output().count("in 0") + 80)
+
+
+def test_a_node_whose_input_hangs_gives_way(make_cluster, preload):
+    hanging = preload(r"""#include <sys/syscall.h>
+        #include <unistd.h>
+        ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
+          while (file == 0) pause();
+          return syscall(SYS_pread64, file, bytes, size, offset);
+        }""")
+    nodes = Nodes(make_cluster(), 3).begin("--process-timeout", "2s")
+    (nodes.folder / "input").write_bytes(bytes(2 << 20))
+    for node in nodes.job.nodes:
+        nodes.launch(node, "wc", "-c", prefix=["sh", "-c", 'exec "$@" <input', "sh"],
+                     **(hanging if node == 1 else {}))
+    assert nodes.status_of(2) == 0 and str(2 << 20) in nodes.output()
+    assert "start hangs" in nodes.pset("log")
+
+
+def test_a_launcher_whose_loop_is_blocked_is_replaced(make_cluster, preload):
+    blocking = preload(r"""#include <poll.h>
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int poll(struct pollfd* files, nfds_t count, int ms) {
+          while (syscall(SYS_gettid) == getpid() && access("block", F_OK) == 0) usleep(10000);
+          struct timespec limit = {ms / 1000, ms % 1000 * 1000000L};
+          return syscall(SYS_ppoll, files, count, ms < 0 ? NULL : &limit, NULL, 0);
+        }""")
+    nodes = Nodes(make_cluster(), 3).begin()
+    for node in nodes.job.nodes:
+        nodes.launch(node, "sh", "-c", "echo began; [ $PSET_RESTARTS != 0 ] || sleep 600",
+                     **(blocking if node == 1 else {}))
+    nodes.await_words("began", 2)
+    (nodes.folder / "block").touch()
+    assert nodes.status_of(2) == 0
+
+
+def test_a_launcher_without_a_spare_waits_for_room_until_the_stall_time(make_cluster, undo):
+    nodes = Nodes(make_cluster(), 2)
+    bad = BadNode(nodes, 1, "full_shm", shutil.which("true"), undo)
+    launcher = nodes.begin().launch(1, "--stall=2s", "true", prefix=bad.prefix)
+    nodes.expect(lambda: nodes.job.status(1)["processes"] == 1 and launcher.poll() is None)
+    bad.full_shm()
+    nodes.launch(2, "true")
+    assert nodes.status_of(1) == 1
+    assert "its /dev/shm is full, even after 2s" in nodes.output()
+
+
+def test_threads_fit_beside_a_large_stack_limit(start_world):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_STACK, (1 << 30, 1 << 30))
+        resource.setrlimit(resource.RLIMIT_AS, (8 << 30, 8 << 30))
+    world = start_world("--nodes", 2, "--keep", "1M", preexec_fn=limit, script=f"""
+        for n in 1 2 3; do echo a >$PSET_KEEP/next/a; {BIN}/pset keep $n || exit; done""")
+    assert world.status() == 0, world.errors.read_text()

@@ -1,0 +1,129 @@
+"""What launchers make of lost routes, taken ports, long outages and far nodes."""
+
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import by_hand
+import pytest
+import test_far_nodes
+from harness import eventually, is_stopped
+from launched_nodes import Nodes
+from test_launch import PMI_INIT
+from test_shortage import ran_in_own_network
+
+# MPI's network is not the daemons', and a third leads nowhere.
+NETWORKS = ("ip link add fast up type ifb && ip addr add 10.0.0.1/24 dev fast && "
+            "ip addr add 10.0.0.2/24 dev fast && ip link add idle up type ifb && "
+            "ip addr add 10.9.0.1/24 dev idle")
+CONNECTED = """import os, socket, sys
+link = socket.create_connection(("10.0.0.1", 5000), source_address=("10.0.0.2", 0))
+link.set_inheritable(True)
+os.execvp(sys.argv[1], sys.argv[1:])"""
+FAILS_ONCE = f"""[ $PSET_RESTARTS = 0 ] || exit 0
+{PMI_INIT}; trap "echo served" URG; echo began
+until [ -e fail ]; do sleep 0.05; done; exit 14"""
+
+
+@pytest.mark.parametrize("flap, is_connected, status", [
+    ("route del 10.0.0.0/24; route add 10.0.0.0/24 dev fast", False, 0),
+    ("link set fast down; link set fast up", False, 0),
+    ("link set fast down", True, 0),
+    ("link set idle down", True, 14),
+    ("route add 10.8.0.0/24 dev fast", True, 14)],
+    ids=["route", "unseen", "used", "unused", "other-route"])
+def test_a_flap_excuses_a_failure_if_it_may_have_hit_the_ranks(make_cluster, request, flap,
+                                                               is_connected, status):
+    if ran_in_own_network(request, NETWORKS):
+        return
+    with socket.create_server(("10.0.0.1", 5000)):
+        wrapper = [sys.executable, "-c", CONNECTED] if is_connected else []
+        nodes = Nodes(make_cluster(), 2).begin().launch_all(*wrapper, "bash", "-c", FAILS_ONCE)
+        nodes.await_words("began", 2)
+        for launcher in nodes.launchers.values():
+            launcher.send_signal(signal.SIGSTOP)
+        subprocess.run(["ip", "-batch", "-"], input=flap.replace("; ", "\n"), text=True, check=True)
+        for launcher in nodes.launchers.values():
+            launcher.send_signal(signal.SIGCONT)
+        nodes.pset("signal", "URG")
+        nodes.await_words("served", 2)
+        (nodes.folder / "fail").touch()
+        assert nodes.status_of(1) == status
+
+
+@pytest.mark.parametrize("failing", [0, 1])
+def test_a_world_whose_root_port_is_taken_gets_another(make_cluster, failing):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all("sh", "-c", f"""
+        [ $PSET_RESTARTS = 0 ] || exit 0
+        echo $PSET_ROOT_ADDRESS $PSET_ROOT_PORT began
+        until [ -e fail ] && [ $PSET_WORLD_RANK = {failing} ]; do sleep 0.05; done; exit 1""")
+    nodes.await_words("began", 2)
+    address, port = nodes.output().split()[:2]
+    with socket.create_server((address, int(port))):
+        (nodes.folder / "fail").touch()
+        assert nodes.status_of(1) == 0
+    assert "PSET_ROOT_PORT" in nodes.output() and "PSET_ROOT_PORT" in nodes.pset("log")
+
+
+@pytest.mark.parametrize("down", [[1], [1, 2], [1, 2, 3]], ids=["one", "most", "all"])
+def test_launchers_outlast_a_slow_restart_of_daemons_under_a_hold(make_cluster, down):
+    nodes = Nodes(make_cluster(), 3).begin().launch_all(
+        "--patience=3s", "--stall=3s", "sh", "-c",
+        'trap "echo served" URG; echo began; until [ -e stop ]; do sleep 0.05; done')
+    nodes.await_words("began", 2)
+    nodes.await_spares(1)
+    nodes.pset("hold")
+    nodes.pset("signal", "URG")
+    nodes.await_words("served", 2)
+    nodes.job.kill(*down)
+    time.sleep(6)
+    for node in down:
+        nodes.job.start(node)
+    for node in down:
+        nodes.job.await_standing(node)
+    assert [launcher.poll() for launcher in nodes.launchers.values()] == [None] * 3
+    (nodes.folder / "stop").touch()
+    assert nodes.status_of(1) == 0 and nodes.output().count("began") == 2
+
+
+def test_a_stopped_rank_gives_up_its_lock_before_its_successor_runs_out_of_retries(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin().launch_all("--retry-for=8s", "sh", "-c", """
+        exec 3>lock.$PSET_WORLD_RANK; flock -n 3 || exit 1
+        echo began; [ $PSET_RESTARTS != 0 ] || sleep 600""")
+    nodes.await_words("began", 2)
+    nodes.job.daemons[1].send_signal(signal.SIGSTOP)
+    assert nodes.status_of(2) == 0
+    assert f"have locked {nodes.folder}/lock.0" in nodes.output()
+
+
+def test_ranks_without_a_lock_outlast_an_outage_of_that_length(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all(
+        "--retry-for=1s", "sh", "-c", "echo $$ began; until [ -e stop ]; do sleep 0.05; done")
+    nodes.await_words("began", 2)
+    for daemon in nodes.job.daemons.values():
+        daemon.send_signal(signal.SIGSTOP)
+    eventually(lambda: is_stopped(int(nodes.output().split()[0])))
+    time.sleep(2)
+    for daemon in nodes.job.daemons.values():
+        daemon.send_signal(signal.SIGCONT)
+    (nodes.folder / "stop").touch()
+    assert nodes.status_of(1) == 0 and nodes.output().count("began") == 2
+
+
+@pytest.mark.parametrize("round_trip_s", [0.8, 2])
+def test_a_node_too_far_for_a_lease_gives_way(make_cluster, monkeypatch, request, round_trip_s):
+    if ran_in_own_network(request, test_far_nodes.WIRE):
+        return
+    monkeypatch.setattr(by_hand, "NETWORK", test_far_nodes.NETWORK)
+    wire = test_far_nodes.Wire()
+    nodes = Nodes(make_cluster(), 4).begin(layout='[[set]]\nname = "coupled"\nranks = "0-2"\n')
+    nodes.launch_all("sh", "-c", "echo began; [ $PSET_RESTARTS != 0 ] || sleep 600")
+    nodes.await_words("began", 3)
+    nodes.await_spares(1)
+    while wire.round_trip_s < round_trip_s:  # a leap would pass for silence
+        wire.round_trip_s += 0.1
+        time.sleep(0.2)
+    assert nodes.status_of(1) == 0
+    assert "too late for a lease" in nodes.pset("log")
