@@ -87,7 +87,7 @@ News Service::take_news(Time now) {
   return news;
 }
 
-bool Service::is_ready() const { return runners_.back()->is_ready(); }
+bool Service::is_ready() const { return runners_.empty() || runners_.back()->is_ready(); }
 
 std::map<std::string, std::string> Service::variables_for(uint32_t rank) const {
   return runners_.back()->variables_for(rank);

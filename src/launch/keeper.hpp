@@ -28,6 +28,8 @@ class Keeper {
 
   // Whether ranks may start.
   [[nodiscard]] bool is_ready() const { return plan_.in_place || service_.is_ready(); }
+  // The ranks wait for their files, in place too.
+  [[nodiscard]] bool is_restoring() const { return !service_.is_ready(); }
   [[nodiscard]] Variables variables_for(uint32_t rank) const;
 
   // What a launcher that leaves stays for: see keep::Service.

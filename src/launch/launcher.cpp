@@ -103,15 +103,16 @@ class Launcher {
   // aren't.
   void leave(Quit quit) {
     Keeper* keeper = quit.job_over ? nullptr : crew_.keeper();
-    Time deadline = current_time() + plan_.policy.grace;
+    bool is_interrupted = false;
     const auto stay_while = [&](auto holds) {
-      while (keeper && current_time() < deadline && holds()) {
+      const Time deadline = current_time() + plan_.policy.grace;
+      while (keeper && !is_interrupted && current_time() < deadline && holds()) {
         std::ignore = keeper->serve(current_time());
         leavers_.serve(current_time());
         idle();
         for (const Event& event : std::exchange(events_, {})) {
           const auto* signalled = std::get_if<Signalled>(&event);
-          if (signalled && signalled->signal == SIGINT) deadline = {};
+          if (signalled && signalled->signal == SIGINT) is_interrupted = true;
         }
       }
     };
@@ -189,9 +190,11 @@ class Launcher {
 
   void serve_watchdog() {
     if (!watchdog_) return;
+    const Keeper* keeper = crew_.keeper();
+    const bool held_up = machine_.holds_up_ranks() || crew_.start_delay() != Duration() ||
+                         (keeper && keeper->is_restoring() && supervision_.notice().world.current);
     // Its age is counted from now, and the log had it before any version that it led to.
-    for (const RankFailed& end :
-         watchdog_->serve(current_time(), supervision_, machine_.holds_up_ranks()))
+    for (const RankFailed& end : watchdog_->serve(current_time(), supervision_, held_up))
       events_.emplace_front(end);
   }
 

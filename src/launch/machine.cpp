@@ -82,7 +82,8 @@ void Machine::on(Met& met) {
 
 std::optional<End> Machine::judge(const Met& met) {
   const Ending& least = met.least;
-  const bool progressed = std::exchange(kept_, false) || met.world.checkpoint != world_.checkpoint;
+  const bool progressed = std::exchange(kept_, false) || met.world.checkpoint > greatest_;
+  greatest_ = std::max(greatest_, met.world.checkpoint);
   if (progressed) crashes_.note_progress();
   if (progressed) retries_.note_progress();
   if (progressed || met.world.restarts != world_.restarts + 1) suspicion_.clear();

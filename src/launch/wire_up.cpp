@@ -178,14 +178,18 @@ void WireUp::serve_helper() {
 }
 
 void WireUp::serve_fence() {
+  if (!fence_) return;
   const Result<std::optional<fence::Gathered>> taken = fence_->take();
   if (taken && *taken) finish_fence(**taken);
-  if (taken) return;
+  if (!taken) lose_fence(taken.error());
+}
+
+void WireUp::lose_fence(const Error& error) {
   fence_.reset();
-  if (taken.error().status == PSET_BAD_ARGUMENT) {
+  if (error.status == PSET_BAD_ARGUMENT) {
     report(Kind::kTooMuchData, world_.local[0].rank);
-  } else if (taken.error().status != PSET_SUPERSEDED && taken.error().status != PSET_ENDED) {
-    events_.emplace_back(Unfit{taken.error().message});
+  } else if (error.status != PSET_SUPERSEDED && error.status != PSET_ENDED) {
+    events_.emplace_back(Unfit{error.message});
   }
 }
 
@@ -247,9 +251,8 @@ bool WireUp::is_next_held() const {
 }
 
 void WireUp::give_next() {
-  if (fence_ && !parts_.empty() && !is_next_held() && !fence_->give(parts_.front())) {
-    report(Kind::kTooMuchData, world_.local[0].rank);
-  }
+  if (!fence_ || parts_.empty() || is_next_held()) return;
+  if (const Result<> given = fence_->give(parts_.front()); !given) lose_fence(given.error());
 }
 
 void WireUp::finish_fence(const fence::Gathered& gathered) {

@@ -86,6 +86,7 @@ class WireUp {
   void serve_rank(size_t position);
   void serve_helper();
   void serve_fence();
+  void lose_fence(const Error& error);
   void handle(Speaker speaker, const ProtocolEvent& event);
   void enter_fence(Speaker speaker, std::string_view bytes);
   [[nodiscard]] bool is_next_held() const;

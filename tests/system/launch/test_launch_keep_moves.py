@@ -97,6 +97,19 @@ def test_the_world_waits_for_the_only_spare_to_have_room_and_says_so(start_job, 
     assert job.next_world() == restored(10)
 
 
+def test_a_wait_for_kept_files_is_no_hang(start_job, preload):
+    job = start_job("--nodes", 3, "--spare-nodes", 1, "--progress-limit", "3s", "--progress-output",
+                    before="while sleep 0.1; do echo; done &", **preload(NO_ROOM))
+    job.await_spares(2)
+    job.commit(10)
+    full = mark(job, 3, "full")
+    job.cluster.json("drain", 1)
+    eventually(lambda: "hung" in job.world.log() or "waits" in job.world.errors.read_text())
+    assert "hung" not in job.world.log()
+    full.unlink()
+    assert job.next_world() == restored(10)
+
+
 def test_a_spare_whose_memory_is_emptied_while_it_fetches_begins_again(start_job, preload):
     job = start_job("--nodes", 3, "--spare-nodes", 1, **preload(NO_ROOM))
     job.await_spares(2)
@@ -160,6 +173,16 @@ def test_launchers_that_are_asked_to_leave_hand_over_the_last_copies(start_job):
         os.kill(pid, signal.SIGTERM)
     assert job.next_world() == restored(10)
     eventually(lambda: not any(map(is_running, leaving)))
+
+
+def test_a_seal_that_is_never_committed_leaves_time_for_the_handover(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, "--grace", "5s",
+                    before="trap 'save 20; exit' TERM")
+    job.await_spares(4)
+    job.commit(10)
+    for node in 1, 2:
+        os.kill(job.world.launcher_pid(node), signal.SIGTERM)
+    assert job.next_world() == restored(10)
 
 
 @pytest.mark.parametrize("trouble", ["no quorum", "no daemon"])

@@ -159,6 +159,27 @@ TEST_F(MachineTest, AnotherNodesOutageDoesNotExcuseAFailureForEver) {
   EXPECT_EQ(fail(), "end:14");
 }
 
+TEST_F(MachineTest, TakenPortsDoNotExcuseAFailureForEver) {
+  begin();
+  const auto fail = [&] {
+    step(RankExited{2, 14});
+    step(RanksGone{.lacked_port = true});
+    return meet(brought_);
+  };
+  for (int count = 1; count < 20; ++count) EXPECT_EQ(fail(), "start");
+  EXPECT_EQ(fail(), "end:14");
+}
+
+TEST_F(MachineTest, OnlyAGreaterCheckpointClearsTheCrashes) {
+  checkpoint_ = 6;
+  begin();
+  for (int count = 1; count < 5; ++count) {
+    checkpoint_ = 6 - count % 2;
+    EXPECT_EQ(crash(0, SIGSEGV), "start");
+  }
+  EXPECT_EQ(crash(0, SIGSEGV), "end:139");
+}
+
 TEST_F(MachineTest, AFailureJustAfterAnInterfaceHasGoneDownIsExcused) {
   begin();
   const auto fail_after = [&](Duration time) {
