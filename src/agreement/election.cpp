@@ -89,7 +89,9 @@ void Election::heard(Time now, const Wave& wave) {
   if ((segment && segment->term >= log_.term()) ||
       (vote && vote->term >= log_.term() && vote->last >= log_.end())) {
     after_ = wave.origin;
-    postpone(segment ? now + patience_.for_work() : now);
+    const Time from = segment ? now + patience_.for_work() : now;
+    postpone(from);
+    if (segment) phase_ = Waiting{from + patience_.for_coordinator()};
   } else if (pre_vote && pre_vote->last >= log_.end() && std::holds_alternative<Waiting>(phase_)) {
     wait(now, wave.origin);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {

@@ -21,6 +21,9 @@ Result<> Settings::check() const {
     return fail(PSET_BAD_ARGUMENT,
                 "the time before a dead node is retired must be from 1s to 8760h");
   }
+  if (arp_wait && !within(*arp_wait, 0s)) {
+    return fail(PSET_BAD_ARGUMENT, "the wait for ARP must be from 0 to 24h");
+  }
   if (fanout < 2 || fanout > 64) return fail(PSET_BAD_ARGUMENT, "the fan-out must be from 2 to 64");
   return {};
 }

@@ -21,6 +21,9 @@ struct Settings {
   Duration burst_limit = std::chrono::seconds(3);
   uint32_t fanout = 16;
   Duration retire_after = std::chrono::minutes(10);  // a silent node's seat may then expire
+  // For how long a node may stay out of reach after an outage has ended: see base/arp.hpp. The
+  // job's founder chooses it if the user has not. Logs from before format 7 lack it.
+  std::optional<Duration> arp_wait;
 
   // Short enough that an outage within the ride-through is mended within the node timeout.
   [[nodiscard]] static constexpr Duration longest_election_timeout(Duration node_timeout) {
@@ -34,11 +37,23 @@ struct Settings {
   [[nodiscard]] Result<> check() const;
   [[nodiscard]] bool valid() const { return check().has_value(); }
   [[nodiscard]] Duration beat_interval() const { return election_timeout / 4; }
+  // Beats that came faster than they are answered would only queue.
+  [[nodiscard]] Duration beat_gap(Duration round_trip) const {
+    return std::clamp(round_trip, beat_interval(), 2 * beat_interval());
+  }
   // An outage this long evicts nobody.
   [[nodiscard]] Duration ride_through() const { return node_timeout / 2; }
+  // Every wait that must outlast an outage must outlast ARP's retry too.
+  [[nodiscard]] Duration with_arp(Duration wait) const {
+    return wait + arp_wait.value_or(Duration());
+  }
+  // What an outage within the ride-through can look like to others.
+  [[nodiscard]] Duration longest_silence() const { return with_arp(ride_through()); }
+  // Processes are out of touch once their node has heard no majority for so long.
+  [[nodiscard]] Duration touch_span() const { return with_arp(node_timeout); }
   // Ranks run for so long after the last beat at which their node was heard. It outlasts an outage
   // within the ride-through, with the time to mend the links and to renew the lease.
-  [[nodiscard]] Duration lease() const { return 3 * ride_through(); }
+  [[nodiscard]] Duration lease() const { return with_arp(3 * ride_through()); }
   // Later ranks wait for this: 200 ms more, and some for signals to land and for clocks' drift.
   [[nodiscard]] Duration lease_with_margin() const {
     return lease() + std::chrono::milliseconds(250) + lease() / 1000;
@@ -46,7 +61,7 @@ struct Settings {
   // A beat or its reply that is this late is reason to probe.
   [[nodiscard]] Duration doubt_delay() const { return beat_interval() / 4; }
   PSET_FIELDS(node_timeout, process_timeout, election_timeout, burst_quiet, burst_limit, fanout,
-              retire_after)
+              retire_after, arp_wait)
 };
 
 struct Host {

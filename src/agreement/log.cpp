@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/arp.hpp"
+
 namespace pset {
 namespace {
 
@@ -10,11 +12,12 @@ constexpr size_t kTailBytes = size_t{256} * 1024;
 constexpr Duration kCommitRecordDelay = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
 
-// Earlier releases began jobs with any election timeout.
+// Earlier releases began jobs with any election timeout, and on any network.
 Genesis in_force(Genesis genesis) {
   Settings& settings = genesis.settings;
   settings.election_timeout = std::min(settings.election_timeout,
                                        Settings::longest_election_timeout(settings.node_timeout));
+  settings.arp_wait = settings.arp_wait.value_or(kArpRetry);
   return genesis;
 }
 

@@ -83,13 +83,17 @@ Duration Patience::for_election() const {
   return std::max(settings_.election_timeout, 2 * for_reply());
 }
 
+Duration Patience::for_coordinator() const {
+  return std::min(for_election(), settings_.touch_span() - settings_.election_timeout * 3 / 4);
+}
+
 Duration Patience::for_kernel() const {
-  return std::clamp(2 * seen_.outage.length, settings_.ride_through(),
+  return std::clamp(2 * seen_.outage.length, settings_.longest_silence(),
                     longest_for_kernel(settings_));
 }
 
 Duration Patience::for_daemon() const {
-  return std::max({settings_.process_timeout, settings_.node_timeout, 2 * for_election()});
+  return std::max({settings_.process_timeout, settings_.touch_span(), 2 * for_election()});
 }
 
 }  // namespace pset

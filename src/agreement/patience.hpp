@@ -54,14 +54,17 @@ class Patience {
   [[nodiscard]] Duration for_path() const;
   // The same, as those have it who wait for this daemon, and know nothing of its stalls.
   [[nodiscard]] Duration of_others() const;
-  // For a coordinator or a candidate: the election timeout, to two and a half.
+  // For a candidate, or a quorum: the election timeout, to two and a half.
   [[nodiscard]] Duration for_election() const;
+  // For a coordinator's next wave: the same, but its successor must come while processes are still
+  // in touch.
+  [[nodiscard]] Duration for_coordinator() const;
   // What a coordinator whose kernel answers is given beyond that: mostly nothing.
   [[nodiscard]] Duration for_work() const { return 2 * overrun_.length; }
-  // For a kernel that answers no probe: the ride-through, to three node timeouts.
+  // For a kernel that answers no probe: the ride-through, to three node timeouts; and for ARP.
   [[nodiscard]] Duration for_kernel() const;
   [[nodiscard]] static Duration longest_for_kernel(const Settings& settings) {
-    return 3 * settings.node_timeout;
+    return settings.with_arp(3 * settings.node_timeout);
   }
   // For a daemon that is silent or stuck, on a kernel that may be alive.
   [[nodiscard]] Duration for_daemon() const;

@@ -74,10 +74,8 @@ void Replicator::make_way(Time now) {
   crowd_waits_ = false;
 }
 
-// Beats that came faster than they are answered would only queue.
 Time Replicator::routine_beat_due() const {
-  const Duration interval = patience_.settings().beat_interval();
-  return std::max(routine_beat_at_ + std::clamp(beat_time_, interval, 2 * interval), way_until_);
+  return std::max(routine_beat_at_ + patience_.settings().beat_gap(beat_time_), way_until_);
 }
 
 std::optional<Confirmation> Replicator::count(Time now, const Wave& wave) {

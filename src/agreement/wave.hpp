@@ -67,7 +67,6 @@ struct Bulletin {
   uint32_t shift = 0;  // which of its candidates now observe each late daemon
   Delays delays;
   Lapses lapses;                // for its successor
-  Bitmap accused;               // a verdict on them is near, so bystanders should try them
   Duration backlog{};           // about how long a new change would wait behind others
   std::vector<Lapse> silences;  // for its successor: see Expiry::longest()
   Duration startup_spent{};     // for its successor: see Planner::startup_spent()
@@ -82,7 +81,7 @@ struct Bulletin {
   Duration wall_time{};   // at which a routine beat began: see ClockLead
   Duration round_trip{};  // of recent beats
 
-  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, accused, backlog, silences, all_told,
+  PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
               startup_spent, unbacked, ended_by, upheaval, voteless, may_stop, grants, lease_left,
               wall_time, round_trip)
 };

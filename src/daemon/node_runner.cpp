@@ -275,11 +275,8 @@ void NodeRunner::on_link_lost(Time now, Address peer) {
   news_ = true;
 }
 
-void NodeRunner::on_carrier_returned(Time now) {
-  if (halted_) return;
+void NodeRunner::on_carrier_returned() {
   around_.logger.say("this node's link lost its carrier, and has it again");
-  node_->carrier_returned(now);
-  news_ = true;
 }
 
 void NodeRunner::on_probed(const Prober::Answer& answer) {

@@ -86,7 +86,7 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   void on_message(Time now, Address from, std::string_view body) override;
   void on_arriving(Time now, Address from, uint64_t topic) override;
   void on_link_lost(Time now, Address peer) override;
-  void on_carrier_returned(Time now) override;
+  void on_carrier_returned() override;
   [[nodiscard]] Duration ride_through() const override { return node_->settings().ride_through(); }
   void on_bad_input(Address from, const Error& error) override;
   void on_probed(const Prober::Answer& answer);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/arp.hpp"
-
 namespace pset {
 
 void Evidence::add(Time now, const Testimony& testimony) {
@@ -21,13 +19,10 @@ void Evidence::add(Time now, const Testimony& testimony) {
     if (watched && (word.awaits_retry || word.until < word.since() + patience_.for_kernel())) {
       patience_.note_outage(now - word.since());
     }
-    for (const auto& [witness, other] : file.words) file.blind[witness] = other.watch;
-    file.blind.erase(testimony.witness);
-    file = {.alive_at = now, .blind = std::move(file.blind)};
+    file = {.alive_at = now};
     return;
   }
   word.awaits_retry = testimony.awaits_retry;
-  if (is_blind(now, file, testimony)) return;
   if (const auto& sample = testimony.sample;
       sample && sample->term == term_ && Time(sample->started) > word.until) {
     word.until = Time(sample->started);
@@ -35,29 +30,10 @@ void Evidence::add(Time now, const Testimony& testimony) {
   }
 }
 
-// The node's next outage may begin just before ARP's retry, so the watch gets a ride-through more.
-bool Evidence::is_blind(Time now, const File& file, const Testimony& testimony) const {
-  const auto found = file.blind.find(testimony.witness);
-  return found != file.blind.end() && found->second == testimony.watch &&
-         now < file.alive_at + kArpRetry + patience_.settings().ride_through();
-}
-
 Bitmap Evidence::unwatched() const {
   Bitmap nodes;
   for (const auto& [node, file] : files_) {
     if (is_unwatched(file)) nodes.set(node);
-  }
-  return nodes;
-}
-
-Bitmap Evidence::accuse(Time by) {
-  Bitmap nodes;
-  for (auto& [node, file] : files_) {
-    Time since = kNever;
-    for (const auto& [witness, word] : file.words) since = std::min(since, word.since());
-    if (!walled_until_.contains(node) && due(node, file, since) <= by) nodes.set(node);
-    file.accused_since =
-        nodes.test(node) ? std::min(file.accused_since, silence_.beat_at()) : kNever;
   }
   return nodes;
 }
@@ -89,7 +65,7 @@ bool Evidence::shows_death(NodeId node, const File& file, uint32_t witnesses) co
   Time end = kNever;
   for (const auto& [witness, word] : file.words) {
     if (word.awaits_retry) return false;
-    const Time needed = std::max(due(node, file, word.since()), file.accused_since);
+    const Time needed = due(node, file, word.since());
     if (witness != self_ && word.until >= needed) end = std::min(end, needed);
   }
   const auto backs = [&](const auto& word) { return word.second.until >= end; };
@@ -100,15 +76,11 @@ Time Evidence::beat_wanted(NodeId node, const File& file) const {
   // The next beat may reach a witness sooner than the last one did.
   const Duration jitter = patience_.settings().beat_interval() / 20;
   Time earliest = kNever;
-  Time told_at = Time::min();
   for (const auto& [witness, word] : file.words) {
     if (witness == self_ || word.until <= word.since()) continue;
     earliest = std::min(earliest, std::min(word.first_at, word.since() + jitter));
-    told_at = std::max(told_at, word.at);
   }
-  // A silence from an earlier term may be long enough before any beat has accused the node.
-  const Time wanted = due(node, file, earliest);
-  return file.accused_since == kNever ? std::max(wanted, told_at) : wanted;
+  return due(node, file, earliest);
 }
 
 Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {

@@ -9,9 +9,7 @@
 //
 // A watch that has been out of contact for a ride-through begins again, so no rest of that length
 // between two outages is missed. None of this depends on who was the coordinator at the beginning.
-// Nor does a watch count from before a beat that shows others to have heard the node. One that goes
-// on after another witness has reached the node shows only a broken path, until ARP has had time to
-// mend that.
+// Nor does a watch count from before a beat that shows others to have heard the node.
 #pragma once
 
 #include <map>
@@ -36,9 +34,6 @@ class Evidence {
   void start_afresh(Time now) { counts_from_ = now; }
   // Silent to this daemon, which can't vouch for itself. A beat should call others to watch them.
   [[nodiscard]] Bitmap unwatched() const;
-  // Those whose silence will be long enough for a verdict `by` that time. The routine beat that is
-  // going out must name them to their bystanders, and only such a beat can end a silence.
-  [[nodiscard]] Bitmap accuse(Time by);
 
   struct Findings {
     Bitmap dead;
@@ -70,11 +65,8 @@ class Evidence {
   struct File {
     std::map<NodeId, Word> words;  // by witness
     Time alive_at = Time::min();
-    Time accused_since = kNever;       // by every routine beat
-    std::map<NodeId, Duration> blind;  // the watches that were open at `alive_at`, by witness
   };
 
-  [[nodiscard]] bool is_blind(Time now, const File& file, const Testimony& testimony) const;
   void forget_old(Time now);
   // When a silence that began at `since` will be long enough. kNever if the node has been heard.
   [[nodiscard]] Time due(NodeId node, const File& file, Time since) const;

@@ -41,7 +41,6 @@ void Judge::add(Time now, const Death& death) {
 void Judge::beat(Time now, bool has_quorum) {
   silence_.beat(now, membership_.committed().voters(), has_quorum);
   lapses_ = silence_.lapses([&](NodeId node) { return matters(node); });
-  accused_ = evidence_.accuse(now + settings_.beat_interval() / 2);
   shift_ += lapses_.empty() ? 1 : 8;
 }
 
@@ -56,8 +55,7 @@ Bulletin Judge::bulletin() const {
   // A successor may never see the release, from which they count afresh.
   return {.late = std::move(late),
           .shift = shift_ / 8,
-          .lapses = held_ ? std::vector<Lapse>() : lapses_,
-          .accused = accused_};
+          .lapses = held_ ? std::vector<Lapse>() : lapses_};
 }
 
 std::optional<Verdicts> Judge::take_verdicts(Time now) {

@@ -30,7 +30,7 @@ Silence::Watch& Silence::watch(NodeId node) {
 void Silence::inherit(const std::vector<Lapse>& lapses, const Bitmap& late, Duration age) {
   if (age >= settings_.ride_through()) return;
   const Duration limit = patience_.for_daemon();
-  const Duration roomy = limit - settings_.ride_through() - patience_.for_election();
+  const Duration roomy = limit - settings_.longest_silence() - patience_.for_election();
   for (const Lapse& lapse : lapses) {
     Watch& known = watch(lapse.node);
     known.unwell = std::min(std::max(lapse.length, std::min(lapse.length + age, roomy)),
@@ -56,7 +56,7 @@ void Silence::start_afresh() {
 void Silence::excuse(NodeId node, Duration outage) {
   if (node.value >= watches_.size()) return;
   Duration& excused = watches_[node.value].excused;
-  excused = std::max(excused, std::min(outage, settings_.ride_through()));
+  excused = std::max(excused, std::min(outage, settings_.longest_silence()));
 }
 
 void Silence::heard(const Tally& tally) {
@@ -132,8 +132,10 @@ void Silence::update(Time now, NodeId node, Duration step, bool backed) {
     late_.set(node);
   }
   if (watch.out_of_standing >= patience_.for_election()) standing_.clear(node);
-  if (watch.out_of_standing >= settings_.node_timeout) missing_.set(node);
-  if (watch.out_of_standing >= stretch * kGoneInTimeouts * settings_.node_timeout) gone_.set(node);
+  if (watch.out_of_standing >= settings_.touch_span()) missing_.set(node);
+  const Duration gone_after =
+      std::max(stretch * kGoneInTimeouts * settings_.node_timeout, settings_.touch_span());
+  if (watch.out_of_standing >= gone_after) gone_.set(node);
 }
 
 Time Silence::unanswered_since(NodeId node) const {

@@ -27,7 +27,7 @@ class Silence {
   // Nobody has been unwell for any time yet.
   void start_afresh();
   // The node's kernel has been out for so long, and its daemon could not answer meanwhile. Until it
-  // is next heard well it gets that much longer, up to a ride-through.
+  // is next heard well it gets that much longer, up to Settings::longest_silence().
   void excuse(NodeId node, Duration outage);
 
   // Takes replies to this term's waves, each only when it is new.
@@ -55,7 +55,7 @@ class Silence {
   [[nodiscard]] const Bitmap& broken() const { return broken_; }
   // Heard in good standing, and not late.
   [[nodiscard]] const Bitmap& standing() const { return standing_; }
-  // Have given no vote that counts for one node timeout; for three, which stretch likewise.
+  // Have given no vote that counts for the touch span; for three node timeouts, which stretch too.
   [[nodiscard]] const Bitmap& missing() const { return missing_; }
   [[nodiscard]] const Bitmap& gone() const { return gone_; }
 

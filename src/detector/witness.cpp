@@ -33,18 +33,6 @@ std::optional<Address> Witness::address_of(NodeId node) const {
   return is_unknown(address) ? std::nullopt : std::optional(address);
 }
 
-void Witness::knock(Time now, NodeId node) {
-  const std::optional<Address> address = address_of(node);
-  if (address && !watches_.contains(node)) knocks_[*address] = {node, now + patience_.for_reply()};
-}
-
-void Witness::send_knocks(Time now, std::vector<Address>& probes) {
-  std::erase_if(knocks_, [&](const auto& item) { return now >= item.second.until; });
-  for (auto& [address, knock] : knocks_) {
-    if (!std::exchange(knock.sent, true)) probes.push_back(address);
-  }
-}
-
 void Witness::doubt(Time now, NodeId node, bool alone) {
   const std::optional<Address> address = address_of(node);
   std::erase_if(spared_until_, [&](const auto& item) { return now >= item.second; });
@@ -70,7 +58,7 @@ void Witness::link_open(Time now, Address peer, Time acknowledged, Time sent, Du
   for (auto& [node, watch] : watches_) {
     if (watch.address != peer) continue;
     if (watch.told && acknowledged > watch.began) return heard(now, peer);
-    watch.ridden_through = std::min(missed, watch.began) + settings_.ride_through();
+    watch.ridden_through = std::min(missed, watch.began) + settings_.longest_silence();
     watch.retry_failed |= sent >= watch.ridden_through && now >= sent + kAcknowledgementDelay;
     watch.retry_failed |= now - overdue >= watch.ridden_through && overdue >= sampling();
     watch.retry_due = !watch.retry_failed;
@@ -81,7 +69,8 @@ void Witness::link_open(Time now, Address peer, Time acknowledged, Time sent, Du
 // when TCP next tries a link that was open before. TCP's waits at most double, which sets the
 // limit.
 bool Witness::awaits_retry(Time now, const Watch& watch) const {
-  const Duration longest = 2 * (settings_.beat_interval() + settings_.ride_through()) + kFirstRetry;
+  const Duration longest =
+      2 * (settings_.beat_interval() + settings_.longest_silence()) + kFirstRetry;
   return watch.alone && watch.retry_due && now < watch.began + longest;
 }
 
@@ -109,9 +98,6 @@ void Witness::accepted(Time now, Address peer) {
     if (watch.address != peer) continue;
     const Duration least = 3 * settings_.beat_interval();
     spared_until_[peer] = now + std::max(least, 10 * std::min(now - watch.began, least));
-  }
-  if (const auto knock = knocks_.extract(peer); knock && now < knock.mapped().until) {
-    ended_.push_back({.node = knock.mapped().node, .ended = true});
   }
   end(now, peer);
 }
@@ -176,7 +162,6 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
   const auto self = membership_.self();
   if (!self) return forget();
   walls_.flush(now, *self, probes, pings_, testimony);
-  send_knocks(now, probes);
   for (Testimony& ended : ended_) ended.witness = *self;
   move_onto(testimony, ended_);
   ended_.clear();
@@ -220,13 +205,13 @@ void Witness::send_probe(Time now, Watch& watch, std::vector<Address>& probes) {
 bool Witness::is_at_an_end(Time now, const Watch& watch) const {
   const Duration age = now - watch.began;
   if (age < sampling()) return watch.alone;
-  return sample_ && age >= settings_.ride_through() && !has_outlasted(now, watch);
+  return sample_ && age >= settings_.longest_silence() && !has_outlasted(now, watch);
 }
 
 // From then on, no verdict on this outage can be false.
 bool Witness::has_outlasted(Time now, const Watch& watch) const {
   const Time since = watch.in_touch_at.value_or(watch.began + settings_.ride_through());
-  return now >= since + settings_.ride_through() + 2 * settings_.beat_interval();
+  return now >= since + settings_.longest_silence() + 2 * settings_.beat_interval();
 }
 
 Time Witness::deadline() const {

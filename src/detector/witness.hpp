@@ -30,8 +30,6 @@ class Witness {
   // Probes the node until it answers, unless that is under way or its kernel has lately answered.
   // A witness that is `alone` can't count on others to make up for its lost probes.
   void doubt(Time now, NodeId node, bool alone);
-  // Probes the node once, as a bystander. Only an answer is passed on, and it stops the verdict.
-  void knock(Time now, NodeId node);
   // A message has come from `peer`; its port has accepted a probe.
   void heard(Time now, Address peer);
   void accepted(Time now, Address peer);
@@ -80,16 +78,9 @@ class Witness {
     bool told_of_retry = false;  // by the last word
   };
 
-  struct Knock {
-    NodeId node;
-    Time until;  // an answer counts
-    bool sent = false;
-  };
-
   void end(Time now, Address peer);
   // Nothing if the node is this one, or can't be probed.
   [[nodiscard]] std::optional<Address> address_of(NodeId node) const;
-  void send_knocks(Time now, std::vector<Address>& probes);
   void send_probe(Time now, Watch& watch, std::vector<Address>& probes);
   [[nodiscard]] bool awaits_retry(Time now, const Watch& watch) const;
   [[nodiscard]] bool wants_nudge(Time now, const Watch& watch) const;
@@ -105,7 +96,6 @@ class Witness {
   const Settings& settings_;
   Walls walls_;
   std::map<NodeId, Watch> watches_;
-  std::map<Address, Knock> knocks_;
   std::map<Address, Time> spared_until_;
   std::vector<Testimony> ended_;
   std::vector<Address> pings_;

@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
-#include "base/arp.hpp"
 #include "base/lists.hpp"
 #include "overlay/observers.hpp"
 
 namespace pset {
 namespace {
 
-constexpr uint32_t kCalls = 4;     // a later one would come after the verdict
-constexpr size_t kGreetings = 12;  // in a large job that leaves the bystanders fresh
+constexpr uint32_t kCalls = 4;  // a later one would come after the verdict
 
 }  // namespace
 
@@ -19,6 +17,7 @@ void Keepalive::beat(Time now, Address from, NodeId coordinator) {
   parent_ = from;
   beat_at_ = now;
   steps_ = 0;
+  remind_at_ = kNever;
   parent_is_up_ = false;
   // Mending takes one wait for a reply after the beat that is missed, and mostly succeeds.
   const Duration mended = 3 * patience_.settings().beat_interval() / 2 + patience_.of_others();
@@ -27,27 +26,6 @@ void Keepalive::beat(Time now, Address from, NodeId coordinator) {
 
 void Keepalive::pong(Address from, bool has_beat) {
   if (from == parent_) parent_waits_ = !has_beat;
-  if (has_beat && greet_at_ != kNever) greeted_ = {from};
-}
-
-void Keepalive::carrier_returned(Time now) {
-  const auto self = membership_.self();
-  if (!self || beat_at_ == Time::min()) return;
-  const Roster& roster = membership_.latest();
-  greeted_.clear();
-  for (const NodeId node : acquaintances_of(roster, *self)) {
-    if (greeted_.size() < kGreetings) greeted_.push_back(roster.host(node).address);
-  }
-  greet_at_ = greeted_.empty() ? kNever : now;
-  greet_until_ = now + kArpRetry;
-}
-
-// One at a time, since a switch may not forward at once, and each lost one spoils a neighbour.
-std::optional<Address> Keepalive::take_greeting(Time now) {
-  if (now < greet_at_) return std::nullopt;
-  greet_at_ = now < greet_until_ ? now + patience_.settings().doubt_delay() : kNever;
-  std::rotate(greeted_.begin(), greeted_.begin() + 1, greeted_.end());
-  return greeted_.back();
 }
 
 bool Keepalive::has_beat(Time now) const {
@@ -55,9 +33,14 @@ bool Keepalive::has_beat(Time now) const {
 }
 
 std::vector<Address> Keepalive::take_pings(Time now, const Bulletin& last) {
+  if (now >= remind_at_) {
+    remind_at_ = now + patience_.for_election();
+    return {parent_};
+  }
   if (now < step_at_) return {};
   const uint32_t step = steps_++;
   step_at_ = steps_ < 2 * kCalls ? now + patience_.of_others() / 2 : kNever;
+  if (step_at_ == kNever) remind_at_ = now + patience_.for_election();
   if (step % 2 == 0) {
     parent_waits_ = false;
     return {parent_};
@@ -81,7 +64,7 @@ std::vector<Address> Keepalive::take_pings(Time now, const Bulletin& last) {
 
 // Only the last calls depend on the answer.
 bool Keepalive::wants_probe(Address pinged) const {
-  return pinged == parent_ && steps_ > 1 && !parent_is_up_;
+  return pinged == parent_ && steps_ > 1 && step_at_ != kNever && !parent_is_up_;
 }
 
 bool Keepalive::asks_for_beats(Address peer) const {

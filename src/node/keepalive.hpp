@@ -7,11 +7,8 @@
 // If its parent has no beats either, the coordinator is at fault, and the whole job must not call.
 //
 // Before its first beat it has no parent, and after a long cut its calls are used up. It then asks
-// any peer that has answered its pull and is in touch.
-//
-// When its carrier returns, its kernel may be unable to reach some neighbours for a second more. So
-// it asks one acquaintance after another for beats, and for that second stays with one that has
-// them.
+// any peer that has answered its pull and is in touch. It keeps asking its last parent too, since
+// that link may be the only one that a firewall has left it.
 #pragma once
 
 #include <vector>
@@ -32,7 +29,6 @@ class Keepalive {
   void pong(Address from, bool has_beat);
   // The peer's kernel has accepted a probe.
   void accepted(Address peer) { parent_is_up_ |= peer == parent_; }
-  void carrier_returned(Time now);
   [[nodiscard]] bool has_beat(Time now) const;
   [[nodiscard]] bool has_nobody_to_call(Time now) const {
     return step_at_ == kNever && !has_beat(now);
@@ -43,10 +39,8 @@ class Keepalive {
   // Its last parent and the coordinator are asked for beats. Observers send those anyway.
   [[nodiscard]] bool asks_for_beats(Address peer) const;
   [[nodiscard]] bool wants_probe(Address pinged) const;
-  // The acquaintance to ask now.
-  [[nodiscard]] std::optional<Address> take_greeting(Time now);
   [[nodiscard]] bool misses_beats(Time now) const { return now >= step_at_; }
-  [[nodiscard]] Time deadline() const { return std::min(step_at_, greet_at_); }
+  [[nodiscard]] Time deadline() const { return std::min(step_at_, remind_at_); }
 
  private:
   const Membership& membership_;
@@ -55,10 +49,8 @@ class Keepalive {
   Address parent_;
   Time beat_at_ = Time::min();
   Time step_at_ = kNever;
-  uint32_t steps_ = 0;            // it asks its parent and calls its observers in turn
-  std::vector<Address> greeted_;  // in turn, from the first
-  Time greet_at_ = kNever;
-  Time greet_until_{};
+  uint32_t steps_ = 0;       // it asks its parent and calls its observers in turn
+  Time remind_at_ = kNever;  // its parent, once the calls are used up
   bool parent_waits_ = false;
   bool parent_is_up_ = false;
 };

@@ -67,8 +67,10 @@ void LeaseExtensions::ask(Time real) {
     ask_at_ = real + short_lease(settings()) / 2;
     return;
   }
+  // The wait for ARP lengthens the lease, but not what is left of it after an outage.
+  const Duration turn = (short_lease(settings()) - settings().with_arp({})) / kTurnsInALease;
   // The parent gets two turns, or a job that is only slow would open a link from every daemon.
-  ask_at_ = real + short_lease(settings()) / kTurnsInALease * (asks_ == 0 ? 2 : 1);
+  ask_at_ = real + turn * (asks_ == 0 ? 2 : 1);
   outbox_.send(candidates[asks_++ % candidates.size()],
                Extension{log_.membership().incarnation(), real.time_since_epoch()});
 }

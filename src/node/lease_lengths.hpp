@@ -12,7 +12,8 @@ namespace pset {
 // must be asked. A shorter node timeout does not make launchers pass a lease on any sooner.
 [[nodiscard]] inline Duration short_lease(const Settings& settings) {
   const Duration ride_through = std::max(settings.ride_through(), Settings().ride_through());
-  return std::min(settings.lease(), ride_through + 5 * settings.beat_interval() / 2);
+  return std::min(settings.lease(),
+                  settings.with_arp(ride_through) + 5 * settings.beat_interval() / 2);
 }
 
 // From the end of an ousted node's lease until later ranks may start.

@@ -35,7 +35,6 @@ void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
   if (coordinator == *self && (roster.voters() - late).count() <= kWitnesses) {
     late.for_each([&](NodeId node) { doubt(now, node); });
   }
-  for (const NodeId node : accused_before(roster, beat.bulletin, *self)) witness_.knock(now, node);
   witness_.beat(now, beat.log.term, wave.started);
   const auto has_turn = [&](NodeId node) { return (node.value + beats_) % kBeatsInARound == 0; };
   ++beats_;
@@ -50,7 +49,8 @@ void Lookout::beat(Time now, Address from, const Wave& wave, bool heir) {
   candidate_.reset();
   candidate_due_ = kNever;
   const bool watches = coordinator != *self && (heir || from == address);
-  overdue_at_ = watches ? now + settings_.beat_interval() + settings_.doubt_delay() / 2 : kNever;
+  const Duration gap = settings_.beat_gap(beat.bulletin.round_trip);
+  overdue_at_ = watches ? now + gap + settings_.doubt_delay() / 2 : kNever;
 }
 
 void Lookout::await_candidate(Time now, NodeId candidate) {

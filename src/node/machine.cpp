@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/address.hpp"
+#include "base/arp.hpp"
 #include "base/hash.hpp"
 #include "base/overloaded.hpp"
 
@@ -235,6 +237,9 @@ Result<> Node::Machine::init(const Genesis& genesis, const Layout& layout, Durat
     Entry first{.time = wall_time(),
                 .genesis = genesis,
                 .batch = encode(Batch{{Change{.layout = layout}}})};
+    // Loopback needs no ARP, and no other machine can join a job there.
+    std::optional<Duration>& arp_wait = first.genesis->settings.arp_wait;
+    if (!arp_wait) arp_wait = is_loopback(ip_of(self_.address)) ? Duration() : kArpRetry;
     founding_.emplace(log_, patience_, std::move(first), clock_.real(), wait);
   });
 }
@@ -316,7 +321,6 @@ void Node::Machine::look_out(Time now) {
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
   effects_.nudges = lookout_.take_nudges();
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
-  if (const auto peer = keepalive_.take_greeting(now)) outbox_.send(*peer, Ping{.orphan = true});
   if (keepalive_.misses_beats(now)) deny_lapse();
   for (const Address peer : keepalive_.take_pings(now, bulletin_)) {
     outbox_.send(peer, Ping{keepalive_.asks_for_beats(peer)});
@@ -471,7 +475,7 @@ Time Node::Machine::next_deadline(Time now) const {
 bool Node::Machine::in_touch(Time real) const {
   const Settings& settings = patience_.settings();
   const Duration span =
-      settings.ride_through() + settings.beat_interval() + patience_.for_election();
+      settings.longest_silence() + settings.beat_interval() + patience_.for_election();
   return heard_within(real, span).has_value();
 }
 

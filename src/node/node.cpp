@@ -21,10 +21,6 @@ void Node::overran(Duration length) { machine_->overran(length); }
 
 void Node::link_lost(Time now, Address peer) { machine_->link_lost(machine_->enter(now), peer); }
 
-void Node::carrier_returned(Time now) {
-  machine_->keepalive_.carrier_returned(machine_->enter(now));
-}
-
 // A refusal is as good as silence: the daemon is gone, though it may come back.
 void Node::probed(Time now, Address peer, Probed answer) {
   const Time running = machine_->enter(now);

@@ -137,8 +137,6 @@ class Node {
   void arriving(Time now, Address from, Topic topic);
   // A hint that messages to or from `peer` may have been lost: a link broke or could not be made.
   void link_lost(Time now, Address peer);
-  // This node's own link works again after a loss of carrier.
-  void carrier_returned(Time now);
   void probed(Time now, Address peer, Probed answer);
   // With each probe: on an open link, the peer's kernel last acknowledged something so long ago,
   // and TCP last sent or resent something so long ago. The acknowledgement of a nudge is so long

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/lists.hpp"
 #include "base/stride.hpp"
 
 namespace pset {
@@ -11,7 +10,6 @@ namespace {
 constexpr size_t kSteady = 2;
 constexpr size_t kShifting = 2;
 constexpr uint32_t kCandidates = 24;
-constexpr uint32_t kNeighboursEachWay = 2;
 
 // The seats a whole number of strides from `node`. The stride is unrelated to the ring's, so the
 // daemons below one dead relay have their observers all over the tree.
@@ -58,18 +56,6 @@ std::vector<NodeId> observed_by(const Roster& roster, const Bulletin& bulletin, 
 
 std::vector<NodeId> acquaintances_of(const Roster& roster, NodeId node) {
   return at_strides(roster, node, true);
-}
-
-std::vector<NodeId> accused_before(const Roster& roster, const Bulletin& bulletin,
-                                   NodeId bystander) {
-  if (bulletin.accused.empty()) return {};
-  std::vector<NodeId> accused = at_strides(roster, bystander, false);
-  for (uint32_t step = 1; step <= kNeighboursEachWay; ++step) {
-    add_once(accused, NodeId(bystander.value + step));
-    if (step <= bystander.value) add_once(accused, NodeId(bystander.value - step));
-  }
-  std::erase_if(accused, [&](NodeId node) { return !bulletin.accused.test(node); });
-  return accused;
 }
 
 }  // namespace pset

@@ -22,10 +22,4 @@ namespace pset {
 // The two dozen daemons from which a node's observers are drawn, the likeliest first.
 [[nodiscard]] std::vector<NodeId> acquaintances_of(const Roster& roster, NodeId node);
 
-// The `accused` nodes for which this daemon is a bystander: any acquaintance, even a late one.
-// After a loss of carrier, the node's kernel may be able to answer only one of them. Its neighbours
-// in the host list are bystanders too, since it may reach those without its gateway.
-[[nodiscard]] std::vector<NodeId> accused_before(const Roster& roster, const Bulletin& bulletin,
-                                                 NodeId bystander);
-
 }  // namespace pset

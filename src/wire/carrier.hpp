@@ -2,7 +2,9 @@
 //
 // Linux drops its neighbour entries with the carrier. A packet that is sent meanwhile begins an ARP
 // request, which is lost and is repeated only after a second. Until then the kernel can't answer
-// that neighbour, however soon the carrier returns. So a daemon sends nothing without a carrier.
+// that neighbour, however soon the carrier returns. Settings::arp_wait outlasts that once. But in a
+// series of flaps each retry could fall into the next one, and the node would never be heard. So a
+// daemon sends nothing without a carrier.
 #pragma once
 
 #include <functional>

@@ -290,7 +290,8 @@ Time Link::deadline() const {
       return std::min(started_ + times_.handshake, dialed_ ? active_ + times_.nudge : kNever);
     case Phase::kOpen:
       // A standby gets no nudges while the peer is paused, and must outlast that.
-      return active_ + (is_standby() ? times_.unacknowledged : times_.idle);
+      return std::max(active_, counted_from_) +
+             (is_standby() ? times_.unacknowledged : times_.idle);
     case Phase::kLeaving:
       return active_ + times_.handshake;
     case Phase::kEnded:

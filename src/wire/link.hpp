@@ -102,6 +102,7 @@ class Link final : private Stream, private Channel::Listener {
   void flush();
   // Call it no later than deadline().
   void tick(Time now);
+  void count_idleness_from(Time now) { counted_from_ = now; }
   // Call it no later than copy_deadline(), which only flush() brings forward.
   void send_copy(Time now);
   // While open().
@@ -183,6 +184,7 @@ class Link final : private Stream, private Channel::Listener {
   Time started_;
   Time established_;
   Time heard_{};
+  Time counted_from_{};
   Time muted_until_ = kNever;
   Time active_;  // the last traffic
 };

@@ -212,6 +212,11 @@ uint64_t Transport::count_retransmissions() const {
 }
 
 void Transport::flush(Time now) {
+  // Time for which this daemon did not run shows no link to be needless, and behind a firewall no
+  // other might open.
+  if (now - std::exchange(flushed_at_, now) > limits_.times.idle / 2) {
+    for (Link& link : links_) link.count_idleness_from(now);
+  }
   if (now >= next_tick_) tick(now);
   // By index, since follow_carrier() adds to the list.
   for (size_t place = 0; place < unflushed_.size(); ++place) {
@@ -234,6 +239,7 @@ void Transport::flush(Time now) {
 
 Time Transport::deadline() const {
   Time earliest = std::min(next_tick_, pacer_.deadline());
+  if (!links_.empty()) earliest = std::min(earliest, flushed_at_ + limits_.times.idle / 4);
   for (const Link* link : watched_) earliest = std::min(earliest, link->copy_deadline());
   return earliest;
 }
@@ -299,7 +305,7 @@ void Transport::follow_carrier(Time now) {
       std::erase_if(without_carrier_, [&](Address peer) { return !lacks_carrier(peer); }) != 0;
   reroute_at_ = without_carrier_.empty() ? kNever : now + limits_.times.hold_down;
   tick_by(reroute_at_);
-  if (returned) receiver_.on_carrier_returned(now);
+  if (returned) receiver_.on_carrier_returned();
 }
 
 // ---- Datagrams ----

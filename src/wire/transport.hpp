@@ -34,8 +34,8 @@ class Transport final : private Link::Owner {
     // A link broke or could not be made, or a message was dropped. Called from flush().
     virtual void on_link_lost(Time now, Address peer) = 0;
     // Links that had lost their carrier have it again.
-    virtual void on_carrier_returned(Time /*now*/) {}
-    // For how long this node may be silent without harm.
+    virtual void on_carrier_returned() {}
+    // The shortest rest between two outages that are each ridden out.
     [[nodiscard]] virtual Duration ride_through() const { return Duration::max(); }
     virtual void on_bad_input(Address from, const Error& error) = 0;
   };
@@ -170,6 +170,7 @@ class Transport final : private Link::Owner {
   size_t overdue_dials_ = 0;
   uint64_t past_retransmissions_ = 0;  // on links that have ended
   bool any_ended_ = false;
+  Time flushed_at_ = current_time();
   Time next_tick_ = kNever;
   Time reroute_at_ = kNever;    // muted links may have been given another route by then
   Time narrow_until_ = kNever;  // links that are accepted meanwhile are narrow

@@ -1,14 +1,42 @@
-"""Cuts and losses of carrier between loopback addresses. Use them only in a private network."""
+"""Cuts and losses of carrier between local addresses. Use them only in a private network."""
+import ctypes
+import functools
+import socket
+import struct
 import subprocess
 from pathlib import Path
 from typing import Iterable
 
 GATEWAY = "192.0.2.1"
 SETTINGS = Path("/proc/sys/net/ipv4/conf")
+RTM_GETLINK, RTM_SETLINK, NLM_F_REQUEST_ACK, NLMSG_ERROR, IFF_UP = 18, 19, 5, 2, 1
 
 
 def ip(*lines: str) -> str:
     return subprocess.check_output(["ip", "-batch", "-"], input="\n".join(lines), text=True)
+
+
+@functools.cache
+def _nftables():
+    library = ctypes.CDLL("libnftables.so.1")
+    library.nft_ctx_new.restype = ctypes.c_void_p
+    return functools.partial(library.nft_run_cmd_from_buffer,
+                             ctypes.c_void_p(library.nft_ctx_new(0)))
+
+
+def nft(script: str) -> None:
+    """Starts no program, since on busy cores that would lengthen a short outage."""
+    if _nftables()(script.encode()) != 0:
+        raise OSError(f"nftables refused: {script}")
+
+
+def _tell_link(kind: int, name: str, flags: int = 0, changed: int = 0) -> None:
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE) as kernel:
+        kernel.send(struct.pack("IHH8x4xiII", 32, kind, NLM_F_REQUEST_ACK,
+                                socket.if_nametoindex(name), flags, changed))
+        answer, error = struct.unpack_from("4xH10xi", kernel.recv(1 << 16))
+    if answer == NLMSG_ERROR and error != 0:
+        raise OSError(-error, f"the kernel refused a request about {name}")
 
 
 def drop_packets(links: Iterable[tuple[Iterable[str], Iterable[str]]], percent: int = 100) -> None:
@@ -17,9 +45,8 @@ def drop_packets(links: Iterable[tuple[Iterable[str], Iterable[str]]], percent: 
     rules = "".join(f"ip saddr {{ {', '.join(senders)} }} "
                     f"ip daddr {{ {', '.join(receivers)} }} {chance}drop\n"
                     for senders, receivers in links)
-    subprocess.run(["nft", "-f", "-"], check=True, text=True, input=(
-        "table ip cuts\ndelete table ip cuts\ntable ip cuts {\nchain input {\n"
-        f"type filter hook input priority 0\n{rules}}}\n}}\n"))
+    nft("table ip cuts\ndelete table ip cuts\ntable ip cuts {\nchain input {\n"
+        f"type filter hook input priority 0\n{rules}}}\n}}\n")
 
 
 class Cable:
@@ -36,7 +63,7 @@ class Cable:
             for device in ("all", self.name, self._port):
                 (SETTINGS / device / name).write_text(value)
         hop = f"via {GATEWAY} onlink" if gateway else ""
-        ip(f"route add 127.0.0.0/8 dev {self.name} table {table} {hop}")
+        ip(f"route add {address.split('.')[0]}.0.0.0/8 dev {self.name} table {table} {hop}")
         if gateway:  # only now, since Linux takes no local address as a new route's gateway
             ip(f"address add {GATEWAY} dev {self._port}")
         ip(f"rule add priority 1 from {address} iif lo lookup {table}")  # once the gateway answers
@@ -44,4 +71,5 @@ class Cable:
     def set_carrier(self, on: bool) -> None:
         """Packets to the node still arrive, so cut those too. Linux can take seconds to act on the
         change, unless it is asked about the link."""
-        ip(f"link set {self._port} {'up' if on else 'down'}", f"link show {self.name}")
+        _tell_link(RTM_SETLINK, self._port, IFF_UP if on else 0, IFF_UP)
+        _tell_link(RTM_GETLINK, self.name)

@@ -90,7 +90,7 @@ class Cluster:
         self._ranks = 0
         self._disks: dict[int, Disk] = {}
 
-    def start(self, retire_after: int | None) -> None:
+    def start(self, retire_after: int | None, has_cables: bool) -> None:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", self.folder / "disk.so",
                         HERE / "disk.c"], check=True)
@@ -108,6 +108,8 @@ class Cluster:
         ranks = SLOTS * (nodes - SPARE_NODES) if self.load == "launch" else members
         (self.folder / "layout.toml").write_text(layout(ranks))
         delay = ["--retire-after", f"{retire_after}s"] if retire_after else []
+        if has_cables:  # they bring ARP to loopback addresses
+            delay += ["--arp-wait", "1100ms"]
         self.operate("init", "--layout", str(self.folder / "layout.toml"), *delay, node=0)
         places = self.random.sample(self.roster, len(self.roster))
         roles = ["member"] * (len(places) if self.load == "launch" else members + 2)

@@ -14,7 +14,7 @@ ALLOWED_SKIPS = [
     "this kernel's pidfds tell no status", "it needs x86-64's calls", "kernel.pid_max",
     "this MPI's modules are for another gfortran",
     # The fault that was played is not the one that was meant.
-    "so slow that the outage lasted", "the kill came too late"]
+    "the kill came too late"]
 
 
 def complaint_about(item, call, report):

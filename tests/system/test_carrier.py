@@ -8,142 +8,174 @@ import sys
 import time
 from pathlib import Path
 
+import by_hand
 import pytest
 from by_hand import Job, host
-from harness import eventually
 from test_shortage import ran_in_own_network
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "independent"))
-from cables import SETTINGS, Cable, drop_packets, ip  # noqa: E402
+from cables import SETTINGS, Cable, drop_packets, ip, nft  # noqa: E402
 
+NETWORK = "10.7.1"  # not loopback, so that the defaults are those of a real network
+SETUP = f"nft list tables && ip link add type veth && ip address add {NETWORK}.0/24 dev lo"
 FIREWALL_CHECK_S = 1.7  # by then a coordinator has probed each of its children
-AFTERMATH_S = 1.5  # a verdict would come before ARP's retry
-VERDICT_S = 0.53  # no shorter silence can be judged
+AFTERMATH_S = 2.5  # by then a verdict, or a report of being out of touch, would have come
+RIDE_THROUGH_S = 0.5
+CHECKER = [sys.executable, "-uc", """
+import time, pset
+me = pset.attach()
+coupled = me.latest()["coupled"]
+print("checking")
+while (state := me.check(coupled)) == pset.State.UNCHANGED:
+    time.sleep(0.01)
+print(state.name)
+time.sleep(1000)"""]
 
 
-def job_with_a_rank_on_each_node(cluster):
-    job = Job(cluster, [1, 2, 3]).begin()
-    chief = job.nodes[job.status(1)["coordinator"]]
-    for rank, node in enumerate(job.nodes):
-        job.start_rank(node, rank)
-    eventually(lambda: job.status(1)["processes"] == 3)
-    return job, chief
+class CabledJob:
+    """Three nodes with a rank each. The coordinator's has the cable, or else another."""
+
+    def __init__(self, cluster, monkeypatch, gateway=False, coordinator=True):
+        monkeypatch.setattr(by_hand, "NETWORK", NETWORK)
+        self.job = job = Job(cluster, [1, 2, 3]).begin()
+        self.node = job.nodes[job.status(1)["coordinator"] - (not coordinator)]
+        self.peers = [host(node) for node in job.nodes if node != self.node]
+        self.cable = Cable(self.node, host(self.node), gateway)
+        self.ranks, self.outages_s = [], []
+        for rank, node in enumerate(job.nodes):
+            self.ranks.append(job.start_rank(node, rank, CHECKER, stdout=subprocess.PIPE).stdout)
+            assert self.ranks[-1].readline()
+        time.sleep(FIREWALL_CHECK_S)
+
+    @contextlib.contextmanager
+    def outage(self):
+        began = time.monotonic()
+        yield
+        self.outages_s.append(time.monotonic() - began)
+
+    def flap(self, meanwhile=lambda: None):
+        with self.outage():
+            drop_packets([(self.peers, [host(self.node)])])
+            time.sleep(0.11)  # so that TCP has a beat to repeat on every link
+            self.cable.set_carrier(False)
+            meanwhile()
+            time.sleep(0.25)
+            self.cable.set_carrier(True)
+            drop_packets([])
+
+    def write_to_all(self):
+        """As another program of the node would. Each packet begins an ARP request."""
+        with socket.socket(type=socket.SOCK_DGRAM) as other:
+            other.bind((host(self.node), 0))
+            for peer in self.peers:
+                other.sendto(b"", (peer, 9))
+
+    def assert_unharmed(self):
+        """By the outages since the last call."""
+        told = [rank.readline() for rank in select.select(self.ranks, [], [], AFTERMATH_S)[0]]
+        outages_s, self.outages_s = self.outages_s, []
+        assert not told or max(outages_s) <= RIDE_THROUGH_S, f"the rig overran: {outages_s}"
+        assert not told, f"ranks were stopped: {told}"
 
 
-def assert_nobody_was_evicted(job, outage_s):
-    time.sleep(AFTERMATH_S)
-    for node in job.nodes:
-        log = job.pset(node, "log", "--all")
-        if "went silent" in log.stdout and outage_s > VERDICT_S:
-            pytest.skip(f"ip and nft were so slow that the outage lasted {outage_s:.2f} s")
-        assert log.returncode == 0 and "went silent" not in log.stdout
+@pytest.fixture
+def cabled(make_cluster, monkeypatch):
+    return lambda **options: CabledJob(make_cluster(), monkeypatch, **options)
 
 
 def drop_new_links():
-    subprocess.run(["nft", "table ip wall { chain c { type filter hook input priority 0; "
-                    "tcp flags & (syn | ack) == syn drop; }; }"], check=True)
+    nft("table ip wall { chain c { type filter hook input priority 0; "
+        "tcp flags & (syn | ack) == syn drop; }; }")
 
 
-def flap(job, node, cable):
-    """Returns how long it took."""
-    began = time.monotonic()
-    drop_packets([([host(other) for other in job.nodes if other != node], [host(node)])])
-    time.sleep(0.11)  # so that TCP has a beat to repeat on every link
-    cable.set_carrier(False)
-    time.sleep(0.25)
-    cable.set_carrier(True)
-    drop_packets([])
-    return time.monotonic() - began
+each_route = pytest.mark.parametrize("gateway", [False, True], ids=["neighbours", "gateway"])
 
 
-@pytest.mark.parametrize("gateway", [
-    pytest.param(False, id="neighbours"),
-    pytest.param(True, id="gateway", marks=pytest.mark.xfail(
-        reason="now and then one of the daemon's packets leaves just as the carrier goes",
-        match="went silent. is contained", strict=False))])
-def test_flaps_of_a_small_jobs_coordinator_evict_nobody(make_cluster, request, gateway):
-    if ran_in_own_network(request, "nft list tables && ip link add type veth"):
+@each_route
+def test_flaps_of_a_small_jobs_coordinator_evict_nobody(cabled, request, gateway):
+    if ran_in_own_network(request, SETUP):
         return
-    job, node = job_with_a_rank_on_each_node(make_cluster())
-    cable = Cable(node, host(node), gateway)
-    time.sleep(FIREWALL_CHECK_S)
-    outages_s = []
+    job = cabled(gateway=gateway)
     for _ in range(3):
-        outages_s.append(flap(job, node, cable))
+        job.flap()
         time.sleep(0.6)
-    assert_nobody_was_evicted(job, max(outages_s))
+    job.assert_unharmed()
 
 
-def test_a_flap_just_as_a_firewall_begins_evicts_nobody(make_cluster, request):
-    if ran_in_own_network(request, "nft list tables && ip link add type veth"):
+@each_route
+@pytest.mark.parametrize("coordinator", [False, True], ids=["leaf", "coordinator"])
+def test_a_flap_in_which_another_program_writes_stops_nobody(cabled, request, gateway, coordinator):
+    if ran_in_own_network(request, SETUP):
         return
-    job, node = job_with_a_rank_on_each_node(make_cluster())
-    cable = Cable(node, host(node))
-    time.sleep(FIREWALL_CHECK_S)
-    drop_new_links()
-    assert_nobody_was_evicted(job, flap(job, node, cable))
-    assert job.status(node)["state"] == "running"
+    job = cabled(gateway=gateway, coordinator=coordinator)
+    job.flap(job.write_to_all)
+    job.assert_unharmed()
 
 
-@pytest.mark.xfail(reason="the first flap uses up the standby link, and no other can open",
-                   match="INCOMPLETE. is contained")
-def test_a_second_flap_behind_a_firewall_ends_with_the_carriers_return(make_cluster, request):
-    if ran_in_own_network(request, "nft list tables && ip link add type veth"):
+@pytest.mark.xfail(reason="each of ARP's retries falls into the next flap, so the node is never "
+                   "heard", match="ranks were stopped")
+def test_quick_flaps_in_which_another_program_writes_stop_nobody(cabled, request):
+    if ran_in_own_network(request, SETUP):
         return
-    job, node = job_with_a_rank_on_each_node(make_cluster())
-    cable = Cable(node, host(node))
-    time.sleep(FIREWALL_CHECK_S)
+    job = cabled(gateway=True)
+    for _ in range(6):
+        with job.outage():
+            job.cable.set_carrier(False)
+            job.write_to_all()
+            job.cable.set_carrier(True)
+        time.sleep(0.6)
+    job.assert_unharmed()
+
+
+def test_a_flap_just_as_a_firewall_begins_evicts_nobody(cabled, request):
+    if ran_in_own_network(request, SETUP):
+        return
+    job = cabled()
     drop_new_links()
+    job.flap()
+    job.assert_unharmed()
+    assert job.job.status(job.node)["state"] == "running"
+
+
+def test_a_second_flap_behind_a_firewall_stops_nobody(cabled, request):
+    if ran_in_own_network(request, SETUP):
+        return
+    job = cabled()
+    drop_new_links()
+    time.sleep(FIREWALL_CHECK_S)
     for _ in range(2):
-        time.sleep(FIREWALL_CHECK_S)
-        flap(job, node, cable)
-        assert "INCOMPLETE" not in ip("neighbour show")
+        job.flap()
+        job.assert_unharmed()
 
 
-def test_with_the_sysctl_a_flap_behind_a_new_firewall_costs_no_link(make_cluster, request):
-    sysctl = SETTINGS / "all/arp_evict_nocarrier"
-    if ran_in_own_network(request, f"nft list tables && ip link add type veth && echo 0 >{sysctl}"):
+def test_with_the_sysctl_a_flap_behind_a_new_firewall_costs_no_link(cabled, request):
+    if ran_in_own_network(request, f"{SETUP} && echo 0 >{SETTINGS}/all/arp_evict_nocarrier"):
         return
-    job, node = job_with_a_rank_on_each_node(make_cluster())
-    cable = Cable(node, host(node))
-    time.sleep(FIREWALL_CHECK_S)
+    job = cabled()
     drop_new_links()
-    began = time.monotonic()
-    cable.set_carrier(False)
-    time.sleep(0.2)
-    cable.set_carrier(True)
-    assert_nobody_was_evicted(job, time.monotonic() - began)
+    with job.outage():
+        job.cable.set_carrier(False)
+        time.sleep(0.2)
+        job.cable.set_carrier(True)
+    job.assert_unharmed()
 
 
-@pytest.mark.xfail(reason="Linux then carries nothing for a second, which looks like a dead node",
-                   match="went silent. is contained")
-def test_a_flap_behind_a_gateway_that_another_program_writes_to_evicts_nobody(
-        make_cluster, request):
-    if ran_in_own_network(request, "ip link add type veth"):
+def test_a_node_follows_its_route_away_from_a_dead_interface(cabled, request):
+    if ran_in_own_network(request, SETUP):
         return
-    job, node = job_with_a_rank_on_each_node(make_cluster())
-    cable = Cable(node, host(node), gateway=True)
-    began = time.monotonic()
-    cable.set_carrier(False)
-    time.sleep(0.1)
-    with socket.socket(type=socket.SOCK_DGRAM) as other:
-        other.bind((host(node), 0))
-        other.sendto(b"", (host(node % 3 + 1), 9))
-    cable.set_carrier(True)
-    assert_nobody_was_evicted(job, time.monotonic() - began)
+    job = cabled()
+    with job.outage():
+        job.cable.set_carrier(False)
+        time.sleep(0.1)
+        ip("rule delete priority 1")
+    job.assert_unharmed()
+    assert "lost its carrier" in job.job.messages(job.node)
 
 
-def test_a_node_follows_its_route_away_from_a_dead_interface(make_cluster, request):
-    if ran_in_own_network(request, "ip link add type veth"):
-        return
-    job, node = job_with_a_rank_on_each_node(make_cluster())
-    cable = Cable(node, host(node))
-    began = time.monotonic()
-    cable.set_carrier(False)
-    time.sleep(0.1)
-    ip("rule delete priority 1")
-    assert_nobody_was_evicted(job, time.monotonic() - began)
-    assert "lost its carrier" in job.messages(node)
+@pytest.mark.parametrize("flags, wait", [([], "0s"), (["--arp-wait", "300ms"], "300ms")])
+def test_a_job_on_loopback_waits_for_arp_only_if_told_to(make_cluster, flags, wait):
+    cluster = make_cluster().up(2, None, *flags)
+    assert cluster.status()["settings"]["arp_wait"] == wait
 
 
 def test_the_independent_rigs_cut_stops_datagrams(request):

@@ -7,6 +7,7 @@ import select
 import struct
 import threading
 import time
+from pathlib import Path
 
 import by_hand
 from by_hand import Job
@@ -63,3 +64,24 @@ def test_a_quick_restart_of_a_far_daemon_evicts_nobody(make_cluster, monkeypatch
     job.spawn(FAR)
     eventually(lambda: job.status(FAR).get("good_standing") or job.status(1)["processes"] == 0)
     assert job.status(1)["epoch"] == 1, job.pset(1, "log").stdout
+
+
+def connections_opened_in(seconds):
+    def count():
+        lines = Path("/proc/net/snmp").read_text().splitlines()
+        names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+        return int(values[names.index("ActiveOpens")])
+    before = count()
+    time.sleep(seconds)
+    return count() - before
+
+
+def test_an_idle_job_with_slow_beats_stops_probing_its_coordinator(make_cluster, monkeypatch,
+                                                                   request):
+    if ran_in_own_network(request, WIRE):
+        return
+    monkeypatch.setattr(by_hand, "NETWORK", NETWORK)
+    wire = Wire()
+    Job(make_cluster(), [1, FAR]).begin()
+    wire.round_trip_s = 0.15
+    eventually(lambda: connections_opened_in(2) < 5, patience_s=30)

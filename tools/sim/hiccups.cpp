@@ -1,5 +1,4 @@
 // The faults that must evict nobody, not even their victims.
-#include "base/arp.hpp"
 #include "sim/faults.hpp"
 
 namespace pset::sim {
@@ -82,30 +81,22 @@ void Faults::blink(const Machines& victims, uint64_t times) {
   later(length + ride_through(), [=, this] { blink(victims, times - 1); });
 }
 
-// Linux then can't reach the neighbours that the node wrote to meanwhile, until it repeats its ARP
-// requests. Those are half of the voters. The node depends on the other half, so they all must be
-// between hiccups.
+// Linux then can't reach the neighbours that anything on the node wrote to meanwhile, until it
+// repeats its ARP requests. Behind a gateway that is everybody.
 void Faults::lose_carrier(const Machines& victims) {
   const Machine machine = random_.pick(victims);
   const Duration length = draw_up_to(ride_through());
-  const Duration unresolved_for = random_.between(0s, length) + kArpRetry;
-  Machines others = cluster_.voters();
-  std::erase(others, machine);
-  const Machines written_to = random_.sample(others, others.size() / 2);
-  const Machines needed = cluster_.all_but(written_to);
-  const auto is_booked = [&](Machine one) {
-    return cluster_.timeline().now() < booked_until_[one];
-  };
-  if (std::ranges::any_of(needed, is_booked)) return;
-  for (const Machine one : needed) std::ignore = book(one, unresolved_for);
-  std::erase_if(others, [&](Machine one) { return std::ranges::count(written_to, one) != 0; });
-  if (!written_to.empty()) population_.confine(machine, others, unresolved_for);
+  const Duration unresolved_for = cluster_.shape().settings.with_arp(draw_up_to(length));
+  if (!book(machine, std::max(length, unresolved_for))) {
+    return later(booked_until_[machine] - cluster_.timeline().now(),
+                 [this, machine] { lose_carrier({machine}); });
+  }
+  Machines written_to = cluster_.all_but({machine});
+  if (random_.chance(0.5))
+    written_to = random_.sample(written_to, random_.between(0, written_to.size()));
   later(unresolved_for,
         [this, cut = cluster_.cut({machine}, written_to, false)] { cluster_.mend(cut); });
-  later(length, [this, &daemon = cluster_.daemon(machine), cut = cluster_.isolate({machine})] {
-    cluster_.mend(cut);
-    daemon.post([&daemon] { daemon.node().carrier_returned(daemon.now()); });
-  });
+  later(length, [this, cut = cluster_.isolate({machine})] { cluster_.mend(cut); });
 }
 
 void Faults::lose_a_fifth(const Machines& /*victims*/) {

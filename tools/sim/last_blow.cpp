@@ -19,14 +19,15 @@ Duration patience_for(Blow blow, const Settings& settings, bool clean) {
       return settings.process_timeout * 33 / 32 + settings.beat_interval();
     case Blow::kPowerOff:
     case Blow::kKillDaemon:
-      if (clean) return settings.ride_through();
+      if (clean) return settings.longest_silence();
       [[fallthrough]];
     case Blow::kFreezeDaemon:
-      return std::max(settings.process_timeout, clean ? Duration() : 2 * settings.node_timeout) +
+      return std::max(settings.process_timeout,
+                      clean ? settings.touch_span() : 2 * settings.touch_span()) +
              settings.election_timeout * (clean ? 1 : 3);
     case Blow::kNarrowPath:
       // As a coordinator or a relay it first holds up the rounds, which can take several elections.
-      return std::max(settings.process_timeout, 2 * settings.node_timeout) +
+      return std::max(settings.process_timeout, 2 * settings.touch_span()) +
              10 * settings.election_timeout;
   }
   return {};

@@ -77,23 +77,7 @@ std::optional<std::string> Population::disagreement() const {
   return std::nullopt;
 }
 
-void Population::confine(Machine machine, Machines peers, Duration span) {
-  const auto confinement = confinements_.emplace(machine, std::move(peers));
-  cluster_.timeline().after(span, [this, confinement] {
-    excuse_cut_off();
-    confinements_.erase(confinement);
-  });
-}
-
-void Population::excuse_cut_off() {
-  const auto is_retired = [&](Machine peer) { return cluster_.was_retired(peer); };
-  for (const auto& [machine, peers] : confinements_) {
-    if (std::ranges::all_of(peers, is_retired)) excuse(machine);
-  }
-}
-
 void Population::check(const Change& change) {
-  excuse_cut_off();
   if (change.layout) meeting_limit_ = change.layout->meeting_limit;
   for (const Attached& attached : change.attached.rows()) {
     owners_[attached.process] = &programs_.at(std::stoul(attached.contact));

@@ -22,8 +22,6 @@ class Population {
 
   // An eviction fails the simulation unless the program was harmed or its machine is excused.
   void excuse(Machine machine) { excused_.insert(machine); }
-  // For `span` the machine can answer only `peers`. It is cut off if all are retired within that.
-  void confine(Machine machine, Machines peers, Duration span);
   void excuse_all() { all_excused_ = true; }
 
   // A process in the job whose program is one of those; nothing if there is none.
@@ -34,7 +32,6 @@ class Population {
   [[nodiscard]] std::optional<std::string> disagreement() const;
 
  private:
-  void excuse_cut_off();
   void check(const Change& change);
   void check_eviction(ProcessId process, Cause cause) const;
   void check_meeting(const Met& met) const;
@@ -46,7 +43,6 @@ class Population {
   std::multimap<Machine, Program*> by_machine_;
   std::map<ProcessId, const Program*> owners_;
   std::set<Machine> excused_;
-  std::multimap<Machine, Machines> confinements_;
   std::set<Machine> drained_;  // ever
   Duration meeting_limit_{};
   bool all_excused_ = false;

@@ -1,6 +1,7 @@
 #include "sim/run.hpp"
 #include "node/parting.hpp"
 
+#include "base/arp.hpp"
 #include "sim/faults.hpp"
 #include "sim/last_blow.hpp"
 #include "sim/violation.hpp"
@@ -44,6 +45,7 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
   }
   if (random.chance(0.5)) shape.settings.retire_after = 1s;
   shape.reinstate = random.chance(0.5);
+  if (random.chance(0.5)) shape.settings.arp_wait = kArpRetry;
   if (shape.nodes >= kLargeJob) {
     shape.compaction = {};  // a snapshot for each entry costs the square of the nodes
     shape.shares_rosters = true;

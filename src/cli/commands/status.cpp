@@ -112,6 +112,7 @@ Json describe_vacancies(const Reserves& reserves) {
 
 Json describe_settings(const Settings& settings) {
   return {{"node_timeout", format_duration(settings.node_timeout)},
+          {"arp_wait", format_duration(settings.arp_wait.value_or(Duration()))},
           {"process_timeout", format_duration(settings.process_timeout)},
           {"election_timeout", format_duration(settings.election_timeout)},
           {"burst_quiet", format_duration(settings.burst_quiet)},

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/arp.hpp"
 #include "base/duration.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
@@ -14,6 +15,9 @@ void JobPlan::add_flags(CLI::App& app) {
       ->type_name("FILE")
       ->check(refuse_empty);
   add_duration(app, "--node-timeout", settings.node_timeout, "Silence after which a node is dead");
+  add_duration(app, "--arp-wait", arp_wait, "Further silence while a node waits for ARP's retry")
+      ->default_str(format_duration(kArpRetry) + ", or 0s on loopback")
+      ->each([this](const std::string& /*text*/) { has_arp_wait = true; });
   add_duration(app, "--process-timeout", settings.process_timeout,
                "Silence after which a process is frozen");
   add_duration(app, "--election-timeout", settings.election_timeout,
@@ -33,6 +37,7 @@ admin::Init JobPlan::request() const {
   if (!has_election_timeout) {
     init.settings.election_timeout = Settings::usual_election_timeout(settings.node_timeout);
   }
+  if (has_arp_wait) init.settings.arp_wait = arp_wait;
   must(init.settings.check());
   if (const Duration longest = Settings::longest_election_timeout(settings.node_timeout);
       init.settings.election_timeout > longest) {

@@ -12,6 +12,8 @@ struct JobPlan {
   std::string layout_file;  // empty for a job with no sets at first
   Settings settings;
   bool has_election_timeout = false;  // if not, that follows the node timeout
+  Duration arp_wait{};
+  bool has_arp_wait = false;  // if not, the daemon chooses
   Duration wait = std::chrono::seconds(60);
 
   void add_flags(CLI::App& app);

@@ -20,7 +20,6 @@ class EvidenceTest : public testing::Test {
     for (const Time end = now_ + span; now_ < end;) {
       now_ += 100ms;
       silence_.beat(now_, all_, true);
-      std::ignore = evidence_.accuse(now_);
       silence_.heard({.alive = answering, .standing = answering});
       silence_.backed(now_, now_);
       witnesses.for_each([&](NodeId witness) {
@@ -51,6 +50,7 @@ TEST_F(EvidenceTest, LostRepliesDoNotLowerTheNumberOfWitnesses) {
 }
 
 TEST_F(EvidenceTest, WatchesThatMissedTheKernelsReturnWaitForArpsRetry) {
+  settings_.arp_wait = kArpRetry;
   const Bitmap written_to = seats({0, 1, 2});
   ASSERT_FALSE(is_judged_within(400ms, others_, written_to));
   kernel_answers(NodeId(3));

@@ -1,142 +1,60 @@
 // After a loss of carrier, a node's packets to the neighbours that it wrote to meanwhile are lost
-// until Linux repeats its ARP requests.
+// until Linux repeats its ARP requests. Here that is all of them, as behind a gateway.
 #include "base/arp.hpp"
-#include "overlay/observers.hpp"
 #include "stage.hpp"
 
 namespace pset::sim {
 namespace {
 
-constexpr uint32_t kNodes = 40;
-
-// The parameter tells whether the link is the coordinator's, or a leaf's.
-class CarrierLoss : public testing::TestWithParam<bool> {
+// The parameters are the job's size, and whether the link is the coordinator's or a leaf's.
+class CarrierLoss : public testing::TestWithParam<std::tuple<uint32_t, bool>> {
  protected:
-  // In a new job. The node has written to all but its acquaintance number `place`.
-  Daemon& flap(size_t place) {
-    ranks = stage.emplace(Shape{.nodes = kNodes}, ocean_of(kNodes)).attach_ranks(kNodes);
-    stage->run_for(1s + place * 13ms);
-    const Machine node = GetParam() ? stage->coordinator() : stage->leaves().at(0);
-    Daemon& daemon = stage->daemon(node);
-    const Machine fresh = acquaintances_of(daemon.node().roster(), NodeId(node)).at(place).value;
-    const auto cable = stage->cluster.isolate({node});
-    stage->cluster.cut({node}, stage->cluster.all_but({node, fresh}), false);
-    stage->run_for(450ms);
-    stage->cluster.mend(cable);
-    return daemon;
+  Machine victim() {
+    stage.run_for(Delay::kRemembered + 1013ms);
+    return std::get<bool>(GetParam()) ? stage.coordinator() : stage.leaves().at(0);
+  }
+  void cut_for(Duration span, const Machines& side, bool both_ways) {
+    const auto cut = stage.cluster.cut(side, stage.cluster.all_but(side), both_ways);
+    stage.cluster.timeline().after(span, [this, cut] { stage.cluster.mend(cut); });
+  }
+  bool is_anybody_stopped() {
+    const auto is_stopped = [](Process* rank) {
+      return rank->check({"ocean", Version(1)}) != PSET_STATE_UNCHANGED;
+    };
+    const auto lacks_lease = [](const Daemon& daemon) {
+      return daemon.node().lease().until <= daemon.now();
+    };
+    return std::ranges::any_of(ranks, is_stopped) || !stage.cluster.select(lacks_lease).empty();
   }
 
-  std::optional<Stage> stage;
-  std::vector<Process*> ranks;
+  const uint32_t nodes = std::get<uint32_t>(GetParam());
+  Stage stage{{.nodes = nodes, .settings = {.arp_wait = kArpRetry}}, ocean_of(nodes)};
+  const std::vector<Process*> ranks = stage.attach_ranks(nodes);
 };
-INSTANTIATE_TEST_SUITE_P(OfTheCoordinator, CarrierLoss, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Jobs, CarrierLoss,
+                         testing::Combine(testing::Values(3, 4, 9, 40), testing::Bool()));
 
-TEST_P(CarrierLoss, OneBystanderThatTheKernelAnswersStopsTheVerdict) {
-  for (size_t place = 0; place < 24; ++place) {
-    flap(place);
-    stage->run_for(kArpRetry);
-    EXPECT_EQ(stage->version("ocean"), 1) << place;
+TEST_P(CarrierLoss, AFlapCostsNoRankNoTouchAndNoLease) {
+  for (int flap = 0; flap < 8; ++flap) {
+    const Machine node = victim();
+    cut_for(500ms, {node}, true);
+    cut_for(500ms + kArpRetry, {node}, false);
+    ASSERT_FALSE(stage.eventually([&] { return is_anybody_stopped(); }, 3s)) << flap;
   }
 }
 
-TEST_P(CarrierLoss, ANodeStaysInTouchThroughItsOneFreshAcquaintance) {
-  const auto is_stopped = [](Process* rank) {
-    return rank->check({"ocean", Version(1)}) != PSET_STATE_UNCHANGED;
-  };
-  for (size_t place = 0; place < 12; ++place) {
-    Daemon& daemon = flap(place);
-    daemon.post([&] { daemon.node().carrier_returned(daemon.now()); });
-    const auto any_stops = [&] { return std::ranges::any_of(ranks, is_stopped); };
-    EXPECT_FALSE(stage->eventually(any_stops, kArpRetry)) << place;
-  }
+TEST_P(CarrierLoss, TheLastNodeBackFromASwitchsRestartStays) {
+  const Machine node = victim();
+  for (const Machine each : stage.cluster.all_but({})) cut_for(11s, {each}, true);
+  cut_for(11s + kArpRetry, {node}, false);
+  stage.run_for(15s);
+  stage.settle();
+  EXPECT_EQ(stage.version("ocean"), 1);
 }
 
-// One packet has spoiled the gateway's entry, so the node can answer only its own subnet.
-TEST(CarrierLossBehindAGateway, ANeighbourInTheHostListStopsTheVerdict) {
-  constexpr uint32_t kMany = 100;
-  for (const Machine node : {0, 24, 41, 99}) {
-    Stage stage({.nodes = kMany}, ocean_of(1));
-    stage.attach(node, 0);
-    stage.run_for(1s);
-    const auto cable = stage.cluster.isolate({node});
-    stage.cluster.cut({node}, stage.cluster.all_but({node, node ^ 1}), false);
-    stage.run_for(450ms);
-    stage.cluster.mend(cable);
-    stage.run_for(kArpRetry);
-    EXPECT_EQ(stage.version("ocean"), 1) << node;
-  }
-}
-
-class CarrierLossInASmallJob : public testing::Test {
- protected:
-  // The node has written to everybody but `fresh`.
-  void flap(Machine node, Machine fresh) {
-    const auto cable = stage->cluster.isolate({node});
-    unresolved = stage->cluster.cut({node}, stage->cluster.all_but({node, fresh}), false);
-    stage->run_for(450ms);
-    stage->cluster.mend(cable);
-  }
-
-  // Plays the coordinator's flap and a leaf's, with each other node as the only fresh one.
-  void for_each_pair(uint32_t nodes, const std::function<void(Machine)>& then) {
-    for (const bool chief : {false, true}) {
-      for (Machine fresh = 0; fresh < nodes; ++fresh) {
-        ranks = stage.emplace(Shape{.nodes = nodes}, ocean_of(nodes)).attach_ranks(nodes);
-        stage->run_for(1s + fresh * 13ms);
-        const Machine node = chief ? stage->coordinator() : stage->leaves().at(0);
-        if (node == fresh) continue;
-        SCOPED_TRACE(fmt::format("n{} of {} reaches only n{}", node, nodes, fresh));
-        flap(node, fresh);
-        then(node);
-        stage->cluster.mend(unresolved);
-        stage->settle();
-        EXPECT_EQ(stage->version("ocean"), 1);
-      }
-    }
-  }
-
-  std::optional<Stage> stage;
-  std::vector<Process*> ranks;
-  Network::CutId unresolved = 0;
-};
-
-TEST_F(CarrierLossInASmallJob, OneBystanderThatTheKernelAnswersStopsTheVerdict) {
-  for_each_pair(9, [&](Machine /*node*/) { stage->run_for(kArpRetry); });
-}
-
-TEST_F(CarrierLossInASmallJob, ASuccessorAsksTheBystandersBeforeItsVerdict) {
-  constexpr uint32_t kFew = 9;
-  for (Machine fresh = 0; fresh < kFew; ++fresh) {
-    for (Duration cut_at = 460ms; cut_at < 600ms; cut_at += 40ms) {
-      ranks = stage.emplace(Shape{.nodes = kFew}, ocean_of(kFew)).attach_ranks(kFew);
-      stage->run_for(1s + fresh * 13ms);
-      const Machine chief = stage->coordinator();
-      const Machine node = stage->leaves().at(0);
-      if (fresh == node || fresh == chief) continue;
-      flap(node, fresh);
-      stage->run_for(cut_at - 450ms);
-      const auto cut = stage->cluster.isolate({chief});
-      stage->run_for(450ms);
-      stage->cluster.mend(cut);
-      EXPECT_EQ(stage->version("ocean"), 1) << fresh;
-    }
-  }
-}
-
-TEST_F(CarrierLossInASmallJob, ANodeStaysInTouchThroughItsOneFreshNeighbour) {
-  for (const uint32_t nodes : {3, 4, 9}) {
-    for_each_pair(nodes, [&](Machine node) {
-      Daemon& daemon = stage->daemon(node);
-      daemon.post([&] { daemon.node().carrier_returned(daemon.now()); });
-      EXPECT_FALSE(stage->eventually(
-          [&] {
-            return std::ranges::any_of(ranks, [](Process* rank) {
-              return rank->check({"ocean", Version(1)}) != PSET_STATE_UNCHANGED;
-            });
-          },
-          kArpRetry));
-    });
-  }
+TEST_P(CarrierLoss, ALostNodeGoesOnceTheRetryIsOver) {
+  stage.power_off(victim());
+  EXPECT_TRUE(stage.eventually([&] { return stage.version("ocean") == 2; }, 750ms + kArpRetry));
 }
 
 }  // namespace

@@ -72,6 +72,14 @@ TEST_P(Touch, OutlastsAStallOfAllAndThenTheCoordinatorsFullDiskAmongSlowOnes) {
   stall_all_and_fill_the_coordinators_disk();
 }
 
+TEST_P(Touch, OutlastsAStallOfAllAndThenAFrozenCoordinator) {
+  stall(all, 600ms);
+  stage.run_for(1s);
+  const Machine frozen = stage.coordinator();
+  stage.daemon(frozen).pause();
+  expect_for(3s, stage.cluster.all_but({frozen}), PSET_STATE_UNCHANGED);
+}
+
 TEST_P(Touch, IsNotProlongedByADaemonThatFreezesDuringACut) {
   stage.cluster.isolate({leaf});
   stage.run_for(800ms);

@@ -8,6 +8,8 @@
 #include "rig/child.hpp"
 #include "rig/system.hpp"
 
+#include "base/arp.hpp"
+
 namespace pset::drill {
 namespace {
 
@@ -140,10 +142,16 @@ void Cluster::start_hosts(const std::vector<uint32_t>& nodes, pset_role role) {
 void Cluster::init_job() const {
   const auto milliseconds = [](Nanos time) { return fmt::format("{}ms", time.count() / 1000000); };
   const ClusterSpec& cluster = plan_.scenario.cluster;
-  run_to_end({{program_folder() / "pset", "init", "--dir", folders_.node(0), "--layout",
-               folders_.disks / "layout.toml", "--node-timeout", milliseconds(cluster.node_timeout),
-               "--process-timeout", milliseconds(cluster.process_timeout)},
-              folders_.logs() / "init.log"});
+  Command command{
+      {program_folder() / "pset", "init", "--dir", folders_.node(0), "--layout",
+       folders_.disks / "layout.toml", "--node-timeout", milliseconds(cluster.node_timeout),
+       "--process-timeout", milliseconds(cluster.process_timeout)},
+      folders_.logs() / "init.log"};
+  // Cables bring ARP to loopback addresses.
+  if (std::ranges::any_of(plan_.scenario.events,
+                          [](const auto& event) { return event.carrier_lost; }))
+    command.arguments.push_back("--arp-wait=" + milliseconds(kArpRetry));
+  run_to_end(command);
 }
 
 void Cluster::declare_dead(const std::vector<uint32_t>& nodes) const {
