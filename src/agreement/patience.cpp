@@ -10,6 +10,8 @@ constexpr Duration kQuickestRemembered = std::chrono::seconds(2);  // several of
 // Load slows every beat, and some up to so many times more than others. A lost packet slows only
 // one.
 constexpr int kSpreadUnderLoad = 4;
+// Lost packets and two short outages can keep a sound daemon unheard for half as many.
+constexpr int kFewestBeatsForADaemon = 30;
 
 }  // namespace
 
@@ -92,8 +94,9 @@ Duration Patience::for_kernel() const {
                     longest_for_kernel(settings_));
 }
 
-Duration Patience::for_daemon() const {
-  return std::max({settings_.process_timeout, settings_.touch_span(), 2 * for_election()});
+Duration Patience::for_daemon(const Settings& settings) {
+  return std::max({settings.process_timeout, settings.touch_span(),
+                   settings.with_arp(kFewestBeatsForADaemon * settings.beat_interval())});
 }
 
 }  // namespace pset

@@ -67,7 +67,8 @@ class Patience {
     return settings.with_arp(3 * settings.node_timeout);
   }
   // For a daemon that is silent or stuck, on a kernel that may be alive.
-  [[nodiscard]] Duration for_daemon() const;
+  [[nodiscard]] Duration for_daemon() const { return for_daemon(settings_); }
+  [[nodiscard]] static Duration for_daemon(const Settings& settings);
 
  private:
   static void note(Delay& longest, Delay seen);

@@ -81,7 +81,7 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
   // A relay that hears no waves may still be a witness, and must be replaced all the same.
   if (!std::holds_alternative<Ping>(message.body) &&
       !std::holds_alternative<Testimonies>(message.body))
-    tree_.heard(now, from);
+    tree_.heard(from);
   lookout_.heard(now, from);
   std::visit(Overloaded{
                  [&](const Down& down) { receive_wave(now, from, down); },

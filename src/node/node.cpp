@@ -54,6 +54,9 @@ Spell Node::spell() const { return self() ? machine_->upstream_.spell() : Spell(
 // A request's base must be in this term, or else the coordinator may take it for a repeat.
 bool Node::can_submit(const Request& request) const {
   const Upstream& upstream = machine_->upstream_;
+  // The process's first check would say that it is out of touch, and roll the job back.
+  const bool unproven = machine_->freshness_.until(machine_->clock_.real()) == Time();
+  if (unproven && std::holds_alternative<Attach>(request.action)) return false;
   return self() && machine_->in_touch() && upstream.has_room_for(request) &&
          machine_->log_.position(applied()).term >= upstream.term();
 }

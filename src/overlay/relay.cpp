@@ -176,6 +176,8 @@ void Relay::receive(Time now, Address from, const Up& up) {
   Passage* passage = find(up.wave);
   if (!passage || up.filling) pass_on_life(now, from, up);
   if (!passage) return;
+  if (std::holds_alternative<Beat>(passage->wave->question))
+    tree_.note_round_trip(from, now - passage->arrived);
   add(now, *passage, up.tally);
   if (up.complete) {
     std::erase_if(passage->awaited, [&](const Child& child) { return child.address == from; });

@@ -117,7 +117,6 @@ void Tree::await(Time now, Arc arc, bool beat) {
   // A leaf waits for no children, so a short ride-through need not give it as long as a relay.
   const Settings& settings = patience_.settings();
   const Duration longest = arc.end - arc.begin > 1 ? Duration::max() : settings.ride_through() / 20;
-  branch->asked_at = now;
   // A far child would otherwise be probed after every beat.
   branch->doubt_at =
       now + std::max(std::min(settings.doubt_delay(), longest), 2 * branch->round_trip);
@@ -133,13 +132,16 @@ std::vector<NodeId> Tree::take_doubts(Time now) {
   return doubts;
 }
 
-void Tree::heard(Time now, Address peer) {
+void Tree::note_round_trip(Address peer, Duration time) {
+  const Duration most_growth = patience_.settings().beat_interval() / 50;
+  for (Branch& branch : branches_) {
+    if (branch.address == peer) branch.round_trip = std::min(time, branch.round_trip + most_growth);
+  }
+}
+
+void Tree::heard(Address peer) {
   for (Branch& branch : branches_) {
     if (branch.address != peer) continue;
-    if (const Time asked_at = std::exchange(branch.asked_at, kNever); asked_at != kNever) {
-      const Duration most_growth = patience_.settings().beat_interval() / 50;
-      branch.round_trip = std::min(now - asked_at, branch.round_trip + most_growth);
-    }
     branch.doubt_at = kNever;
     if (branch.stuck) continue;
     branch.late = false;

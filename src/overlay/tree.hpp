@@ -35,7 +35,9 @@ class Tree {
   // If it is for a beat, which needs no disk, the child is soon in doubt.
   void await(Time now, Arc arc, bool beat);
   [[nodiscard]] std::vector<NodeId> take_doubts(Time now);
-  void heard(Time now, Address peer);
+  void heard(Address peer);
+  // It has answered a beat after so long.
+  void note_round_trip(Address peer, Duration time);
   // A relay that says that it is stuck stays late, whatever else is heard of it.
   void note_stuck(Time now, Address peer, bool stuck);
   void lost(Time now, Address peer);
@@ -63,9 +65,8 @@ class Tree {
     bool late = false;
     uint32_t pinged = 0;
     Time doubt_at = kNever;
-    Time asked_at = kNever;  // by a beat that it has not answered
-    Duration round_trip{};   // about the least that its replies to beats have lately taken
-    bool proven = false;     // the relay has been heard since it was chosen
+    Duration round_trip{};  // about the least that its replies to beats have lately taken
+    bool proven = false;    // the relay has been heard since it was chosen
     bool stuck = false;
   };
 

@@ -14,7 +14,10 @@ LONGEST_IDLENESS_S = 10  # of a standby link
 
 def job_behind_a_wall(cluster, nodes, walled):
     """Node 1 coordinates, and the last one has a rank."""
-    job = Job(cluster, nodes).begin()
+    job = Job(cluster, nodes)
+    for node in nodes:
+        job.start(node)
+    job.init("--process-timeout", "1m")
     job.start_rank(nodes[-1])
     eventually(lambda: job.status(1)["processes"] == 1)
     rules = "".join(f"ip {end} {host(node)} tcp flags & (syn | ack) == syn drop; "
@@ -49,6 +52,6 @@ def test_a_node_whose_only_links_go_to_a_deposed_coordinator_stays(make_cluster,
     job = job_behind_a_wall(make_cluster(), [1, 2, 3, 4, 5], walled=[5])
     time.sleep(IDLENESS_S + 1)
     job.daemons[1].send_signal(signal.SIGSTOP)
-    time.sleep(IDLENESS_S)
+    time.sleep(2 * IDLENESS_S + 2)  # the standby takes over from the first link
     job.daemons[1].send_signal(signal.SIGCONT)
     assert_whole(job)

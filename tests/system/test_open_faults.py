@@ -17,8 +17,7 @@ FAULTS = {
     "ATotalRestartUnder": ("each wave needs every seat", "eventually.*good_standing"),
     "AnUntetheredProcess": ("without its tether, a dead process looks like a frozen one",
                             "Actual: { 1, 2, 3 }"),
-    "RepliesLostBetween": ("the coordinator hears nothing of it for the process timeout",
-                           "Actual: { 1, 0, 3 }"),
+    "ASlowElectionEnds": ("only a coordinator can raise a lease's ceiling", "sound.node"),
     "HeavyLossInADeepTree": ("now and then, no path carries a beat for a node timeout",
                              "is_ever_out_of_touch"),
 }
@@ -52,10 +51,9 @@ def play_hiccups(seed):
                     "lose the carrier"], check=True)
 
 
-@pytest.mark.xfail(reason="flaps and lost packets add up to the process timeout of 1 s",
-                   match="false eviction")
 def test_flaps_under_packet_loss_evict_nobody_at_a_short_timeout():
     play_hiccups("45220380")
+    play_hiccups("45220890")
 
 
 def test_replies_that_are_lost_after_a_flap_evict_nobody():

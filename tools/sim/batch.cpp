@@ -21,6 +21,7 @@ Totals run_batch(const BatchOptions& options, const SeedObserver& observe) {
       totals.failed += report.failure.has_value();
       totals.faults += report.faults;
       totals.commits += report.commits;
+      totals.oustings += report.oustings;
       totals.cut_short += report.cut_short;
       totals.large += report.nodes > 100;
       observe(seed, report, totals);

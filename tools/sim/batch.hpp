@@ -20,6 +20,7 @@ struct Totals {
   uint64_t failed = 0;
   uint64_t faults = 0;
   uint64_t commits = 0;
+  uint64_t oustings = 0;
   uint64_t cut_short = 0;
   uint64_t large = 0;  // seeds with over 100 daemons
 };

@@ -22,12 +22,12 @@ Duration patience_for(Blow blow, const Settings& settings, bool clean) {
       if (clean) return settings.longest_silence();
       [[fallthrough]];
     case Blow::kFreezeDaemon:
-      return std::max(settings.process_timeout,
-                      clean ? settings.touch_span() : 2 * settings.touch_span()) +
+      return std::max(Patience::for_daemon(settings),
+                      clean ? Duration() : 2 * settings.touch_span()) +
              settings.election_timeout * (clean ? 1 : 3);
     case Blow::kNarrowPath:
       // As a coordinator or a relay it first holds up the rounds, which can take several elections.
-      return std::max(settings.process_timeout, 2 * settings.touch_span()) +
+      return std::max(Patience::for_daemon(settings), 2 * settings.touch_span()) +
              10 * settings.election_timeout;
   }
   return {};

@@ -74,7 +74,9 @@ void LeaseCheck::shown(Time now, Machine machine, const Clock& clock, const Leas
       own->second = std::max(own->second, until);
       ousting.latest = std::max(ousting.latest, until);
     }
-    if (ousting.latest == Time() || ousting.clear_at - ousting.latest >= kGap) continue;
+    if (ousting.latest == Time() || ousting.clear_at == kNever) continue;
+    if (!std::exchange(ousting.judged, true)) ++judged_;
+    if (ousting.clear_at - ousting.latest >= kGap) continue;
     throw Violation(fmt::format(
         "two worlds: entry {} ousts n{}, and new ranks may start {} ms after its lease ends",
         entry.value, last_of(ousting.held_until).first, (ousting.clear_at - ousting.latest) / 1ms));

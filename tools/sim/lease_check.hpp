@@ -26,14 +26,18 @@ class LeaseCheck {
   // or has ended less than the longest lease before it.
   void begin_skew(Machine machine);
   void end_skew(Machine machine, Time forgotten_at);
+  // The oustings of nodes with leases whose wait has been checked.
+  [[nodiscard]] uint32_t judged() const { return judged_; }
 
  private:
   struct Ousting {
     std::map<Machine, Time> held_until;  // by leases from before the entry
     Time latest{};                       // of those
     Time clear_at = kNever;              // the earliest end of any daemon's wait
+    bool judged = false;
   };
 
+  uint32_t judged_ = 0;
   std::set<Machine> skewed_;
   Time excused_until_{};
   std::map<std::string, std::map<uint32_t, Machine>> members_;  // by set

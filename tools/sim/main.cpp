@@ -14,6 +14,8 @@ namespace {
 using namespace pset::sim;
 
 constexpr uint64_t kSeedsPerProgressLine = 10000;
+// So many ordinary seeds must judge one ousting each, or the check of the leases has gone blind.
+constexpr uint64_t kSeedsOfAFairSample = 200;
 
 void print_seed(uint64_t seed, const RunReport& report, const Totals& totals) {
   if (report.failure) {
@@ -28,13 +30,18 @@ void print_seed(uint64_t seed, const RunReport& report, const Totals& totals) {
 int run_seeds(const BatchOptions& options) {
   const Totals totals = run_batch(options, print_seed);
   const auto mean = [&](double sum) { return sum / static_cast<double>(totals.seeds); };
+  const bool ordinary = options.run.faults.empty() && !options.run.nodes;
+  const bool blind =
+      ordinary && totals.seeds >= kSeedsOfAFairSample && totals.oustings < totals.seeds;
+  std::cout << fmt::format("the leases of {} oustings were judged{}\n", totals.oustings,
+                           blind ? ", which is too few" : "");
   std::cout << fmt::format(
       "a seed had on average {:.1f} faults and {:.1f} commits, and took {:.1f} ms of CPU; "
       "{:.2f}% had over 100 daemons, and {} ended early, in an unsafe recovery\n{} passed, {} "
       "failed\n",
       mean(totals.faults), mean(totals.commits), mean(1000.0 * std::clock() / CLOCKS_PER_SEC),
       mean(100 * totals.large), totals.cut_short, totals.seeds - totals.failed, totals.failed);
-  return totals.failed == 0 ? 0 : 1;
+  return totals.failed == 0 && !blind ? 0 : 1;
 }
 
 int run_growth(const RunOptions& options) {

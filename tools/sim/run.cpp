@@ -86,6 +86,7 @@ class Run {
                                    seconds(timeline_.now().time_since_epoch()));
     }
     report.faults = faults_.count();
+    report.oustings = cluster_.leases().judged();
     report.commits = cluster_.ledger().last().value;
     return report;
   }

@@ -20,6 +20,7 @@ struct RunReport {
   uint32_t nodes = 0;
   uint32_t faults = 0;
   uint64_t commits = 0;
+  uint32_t oustings = 0;   // whose leases were judged
   bool cut_short = false;  // a forced recovery went beyond what is promised
 };
 

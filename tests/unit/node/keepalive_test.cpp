@@ -15,6 +15,7 @@ class KeepaliveTest : public testing::Test {
  protected:
   KeepaliveTest() { keepalive_.beat(kStart, address_of(8), NodeId(0)); }
   std::vector<Address> next_pings() { return keepalive_.take_pings(keepalive_.deadline(), {}); }
+  bool has_calls_left() const { return !keepalive_.has_nobody_to_call(keepalive_.deadline()); }
 
   MemoryDisk disk_;
   Log log_ = disk_.found(3, genesis(40));
@@ -46,13 +47,13 @@ TEST_F(KeepaliveTest, CallsLaterAfterSlowBeatsOnlyIfNoneWasPrompt) {
 
 TEST_F(KeepaliveTest, ItsLastCallsGoToTheCoordinatorToo) {
   std::vector<Address> pings;
-  while (keepalive_.deadline() != kNever) pings = next_pings();
+  while (has_calls_left()) pings = next_pings();
   EXPECT_THAT(pings, testing::Contains(address_of(0)));
   EXPECT_TRUE(keepalive_.asks_for_beats(address_of(0)));
 }
 
 TEST_F(KeepaliveTest, SparesTheCoordinatorWhileItsParentsKernelAnswers) {
-  while (keepalive_.deadline() != kNever) {
+  while (has_calls_left()) {
     for (const Address peer : next_pings()) {
       EXPECT_NE(peer, address_of(0));
       if (keepalive_.wants_probe(peer)) keepalive_.accepted(peer);
@@ -61,10 +62,18 @@ TEST_F(KeepaliveTest, SparesTheCoordinatorWhileItsParentsKernelAnswers) {
 }
 
 TEST_F(KeepaliveTest, CallsNobodyWhileItsParentHasNoBeatsEither) {
-  while (keepalive_.deadline() != kNever) {
+  while (has_calls_left()) {
     EXPECT_THAT(next_pings(), ElementsAre(address_of(8)));
     keepalive_.pong(address_of(8), false);
     EXPECT_THAT(next_pings(), IsEmpty());
+  }
+}
+
+TEST_F(KeepaliveTest, KeepsAskingOnlyItsParentOnceItsCallsAreUsedUp) {
+  while (has_calls_left()) next_pings();
+  for (int turn = 0; turn < 100; ++turn) {
+    ASSERT_THAT(next_pings(), ElementsAre(address_of(8)));
+    EXPECT_FALSE(keepalive_.wants_probe(address_of(8)));
   }
 }
 

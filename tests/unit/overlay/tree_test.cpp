@@ -78,7 +78,8 @@ TEST(Tree, AFarChildIsDoubtedOnlyWhenItFailsToAnswer) {
   for (; now < kStart + 5s; now += 100ms) {
     tree.await(now, child.arc, true);
     EXPECT_TRUE(tree.take_doubts(now + 40ms).empty() || now < kStart + 2s);
-    tree.heard(now + 40ms, child.address);
+    tree.heard(child.address);
+    tree.note_round_trip(child.address, 40ms);
   }
   tree.await(now, child.arc, true);
   EXPECT_EQ(tree.take_doubts(now + 80ms).size(), 1U);

@@ -60,20 +60,14 @@ TEST(OpenFaults, DISABLED_AnUntetheredProcessThatDiedWithItsDaemonIsOutWithinTen
   EXPECT_THAT(stage.members("ocean"), Not(Contains(home + 1)));
 }
 
-// Random loss seldom takes every reply, so a cut in one direction stands for that draw.
-TEST(OpenFaults, DISABLED_RepliesLostBetweenTwoShortCutsEvictNobody) {
-  Stage stage({.nodes = 3, .settings = {.process_timeout = 1s}}, ocean_of(3));
-  stage.attach_ranks(3);
+TEST(OpenFaults, DISABLED_ASlowElectionEndsNoSoundNodesLease) {
+  Stage stage({.nodes = 5}, ocean_of(5));
+  stage.attach_ranks(5);
   stage.run_for(1s);
-  stage.population.excuse_all();
-  const Machine home = stage.leaves().at(0);
-  for (const bool both_ways : {true, false, true}) {
-    stage.cluster.network().cut({home}, stage.cluster.all_but({home}), both_ways);
-    stage.run_for(both_ways ? 450ms : 500ms);
-    stage.cluster.network().mend_all();
-  }
-  stage.run_for(1s);
-  EXPECT_THAT(stage.members("ocean"), Contains(home + 1));
+  const Daemon& sound = stage.daemon(stage.leaves().at(0));
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(1s);
+  stage.power_off(stage.coordinator());
+  EXPECT_FALSE(stage.eventually([&] { return sound.node().lease().until <= sound.now(); }));
 }
 
 // The simulator repeats nothing that is lost, so this is harsher than the same loss under TCP.

@@ -133,6 +133,43 @@ TEST(Overlap, ADaemonsOwnCutsDoNotMakeItStuck) {
   }
 }
 
+// Random loss can take the few replies of a rest, but not all of its probes. A pause stands for
+// that.
+TEST(Overlap, RepliesLostBetweenTwoShortCutsEvictNobody) {
+  Stage stage({.nodes = 3, .settings = {.process_timeout = 1s}}, ocean_of(3));
+  stage.attach_ranks(3);
+  stage.run_for(1s);
+  stage.population.excuse_all();
+  const Machine home = stage.leaves().at(0);
+  stage.daemon(home).pause();
+  for (const bool cut : {true, false, true}) {
+    if (cut) stage.cluster.isolate({home});
+    stage.run_for(cut ? 450ms : 500ms);
+    stage.cluster.mend_all();
+  }
+  stage.run_for(500ms);
+  stage.daemon(home).resume();
+  stage.run_for(1s);
+  EXPECT_THAT(stage.members("ocean"), testing::Contains(home + 1));
+}
+
+TEST(Overlap, LostPullsAfterARestartAndThenAStallEvictNobody) {
+  Stage stage({.nodes = 5, .settings = {.process_timeout = 1s}}, ocean_of(5));
+  stage.attach_ranks(5);
+  stage.run_for(1s);
+  Daemon& daemon = stage.daemon(stage.leaves().at(0));
+  daemon.crash(Daemon::Exit::kKilled);
+  daemon.start();
+  stage.cluster.network().set_narrow(daemon.machine(), true);
+  stage.run_for(2s);
+  stage.cluster.network().set_narrow(daemon.machine(), false);
+  daemon.pause();
+  stage.run_for(500ms);
+  daemon.resume();
+  stage.settle();
+  EXPECT_EQ(live_processes(stage), 5);
+}
+
 // Behind a firewall the coordinator is pinged by the relay, which must not pass for relaying.
 TEST(Overlap, ARelayThatGetsNoEntriesIsReplaced) {
   Stage stage({.nodes = 8, .settings = {.fanout = 4}}, ocean_of(8));

@@ -1,4 +1,5 @@
 // When pset_check tells of an outage, and when it must not.
+#include "base/arp.hpp"
 #include "stage.hpp"
 
 namespace pset::sim {
@@ -307,13 +308,37 @@ TEST(SlowDisks, VotesThatSyncForOverANodeTimeoutDoNotReportAShortPause) {
 }
 
 // The simulator repeats nothing that is lost, so this is harsher than the same loss under TCP.
-TEST(OpenFaults, DISABLED_HeavyLossInADeepTreeRollsNobodyBack) {
-  Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(7));
-  const std::vector<Process*> ranks = stage.attach_ranks(7);
+void expect_no_report_of_heavy_loss(const Shape& shape, Duration span) {
+  Stage stage(shape, ocean_of(shape.nodes));
+  const std::vector<Process*> ranks = stage.attach_ranks(shape.nodes);
   stage.run_for(1s);
   stage.population.excuse_all();
   stage.cluster.network().set_weather({.loss = 0.2});
-  EXPECT_FALSE(is_ever_out_of_touch(stage, ranks, 3600s));
+  EXPECT_FALSE(is_ever_out_of_touch(stage, ranks, span));
+}
+
+TEST(HeavyLoss, RollsNobodyBackInADeepTreeWithTheDefaultsOfARealNetwork) {
+  expect_no_report_of_heavy_loss({.nodes = 7, .settings = {.fanout = 2, .arp_wait = kArpRetry}},
+                                 3600s);
+}
+
+TEST(OpenFaults, DISABLED_HeavyLossInADeepTreeRollsNobodyBack) {
+  expect_no_report_of_heavy_loss({.nodes = 40, .settings = {.fanout = 3}}, 3600s);
+}
+
+// The attach's entry can overtake the answer by which a new daemon knows its beats to be fresh.
+TEST(NewDaemons, AProcessIsInTouchAsSoonAsItHasAttached) {
+  Stage stage({.nodes = 7, .settings = {.fanout = 2}}, ocean_of(1));
+  stage.attach(0, 0);
+  stage.population.excuse_all();
+  stage.cluster.network().set_weather({.loss = 0.05});
+  for (int turn = 0; turn < 60; ++turn) {
+    Daemon& joiner = stage.cluster.add_machine();
+    joiner.start();
+    Process& spare = stage.attach(joiner.machine(), 0, PSET_ROLE_SPARE);
+    EXPECT_EQ(spare.check(kOcean), PSET_STATE_UNCHANGED) << turn;
+    stage.run_for(213ms);
+  }
 }
 
 TEST(LongSteps, AProcessThatOnlyComputesKeepsUpThroughWritesAndRestarts) {
