@@ -39,7 +39,7 @@ struct Operations {
 
 struct Window {
   std::shared_ptr<Generation> generation;
-  size_t earlier_failures = 0;
+  size_t earlier_failures = failed_ranks().size();
   std::atomic<bool> is_damaged = false;
 
   // From then on a lock may be a dead rank's, and a transfer may have been cut short.
@@ -173,8 +173,10 @@ void* opal_shmem_segment_attach(void* segment) {
 int ompi_osc_base_select(MPI_Win handle, void** base, size_t size, int unit, MPI_Comm comm,
                          int flavor, int* model) {
   static const auto make = original(ompi_osc_base_select, __func__);
-  if (const auto generation = owner_of(comm))
-    being_made = std::make_shared<Window>(generation, failed_ranks().size());
+  if (const auto generation = owner_of(comm)) {
+    being_made = std::make_shared<Window>();
+    being_made->generation = generation;
+  }
   lacks_segment = false;
   const int error = make(handle, base, size, unit, comm, flavor, model);
   if (const auto window = std::exchange(being_made, nullptr); window.use_count() > 1) {

@@ -28,6 +28,11 @@ std::optional<size_t> position_in(const World& world, uint32_t slot) {
                                     : std::optional<size_t>(found - world.local.begin());
 }
 
+// Who gets the input. In place, ranks have the layout's numbers, and not those of the set.
+uint32_t reader_in(const World& world, const Plan& plan) {
+  return world.in_place ? plan.root_rank : 0;
+}
+
 }  // namespace
 
 Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource& input,
@@ -185,7 +190,7 @@ void Crew::serve(Time now) {
   if (const auto why = ranks.take_trouble()) events_.emplace_back(Unfit{*why});
   if (const auto why = present_->input ? present_->input->take_failure() : std::nullopt) {
     output_.say(*why);
-    events_.emplace_back(RankFailed{Ending::Kind::kNoInput, 0});
+    events_.emplace_back(RankFailed{Ending::Kind::kNoInput, reader_in(present_->world, plan_)});
   }
   wire_up.release_aborts(now, present_->kill_all_at != kNever);
   if (now >= present_->kill_all_at) ranks.signal(SIGKILL);
@@ -306,7 +311,7 @@ Result<> Crew::write_files(const World& world, const Descriptor& world_file,
 }
 
 Result<std::unique_ptr<Input>> Crew::open_input(const World& world) const {
-  if (world.local[0].rank != 0) return nullptr;
+  if (!world.is_local(reader_in(world, plan_))) return nullptr;
   return Input::open(input_, plan_, world.set);
 }
 
@@ -334,7 +339,7 @@ Result<> Crew::start_rank(size_t position) {
                   .variables = variables_for(plan_, world, rank, present_->folder),
                   .descriptors = {{1, outlets->output}, {2, outlets->errors}}};
   if (keep_) command.variables.merge(keep_->variables_for(rank.rank));
-  if (rank.rank == 0) command.descriptors[0] = present_->input->descriptor();
+  if (rank.rank == reader_in(world, plan_)) command.descriptors[0] = present_->input->descriptor();
   return present_->wire_up.connect(position, command).and_then([&](const Descriptor& /*socket*/) {
     return present_->ranks.start(command, world.size());
   });

@@ -137,6 +137,21 @@ def mute(job, dice):
     return ends, 1
 
 
-HANGS = {"mute": mute}  # no daemon sees these
+def mute_later(job, dice):
+    """The same after `pset recover`, which makes the next version skip. It runs only if named."""
+    job.ask("hold")
+    *restarts, last = [node.kill_daemon() for node in job.nodes]
+    for restart in restarts:
+        restart()
+    eventually(lambda: job.pset("recover", "--accept-losing-commits").returncode == 0, "a recovery")
+    last()
+    eventually(lambda: all(job.pset("get", "coupled", node=node).returncode == 0
+                           for node in job.nodes), "every daemon is in touch")
+    eventually(lambda: all(state_of(holder.pid) != "T" for holder in job.holders), "the ranks run")
+    job.ask("release")
+    return mute(job, dice)
+
+
+HANGS = {"mute": mute, "mute_later": mute_later}  # no daemon sees these
 FAULTS = {fault.__name__: fault for fault in
           [kill, freeze, alone, silent, late, reboot, coordinator, cut, sleep, twice, link]}

@@ -120,6 +120,18 @@ class Node:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
 
+    def kill_daemon(self):
+        """Returns a function that starts it again."""
+        def words(pid, file):
+            return Path(f"/proc/{pid}/{file}").read_text().split("\0")[:-1]
+
+        pids = {Path(f"/proc/{pid}/comm").read_text().strip(): pid for pid in self.processes()}
+        command = ["nsenter", "-t", str(pids["pset"]), "-n", "-u", "-i", "-p", "-m", "--",
+                   *words(pids["psetd"], "cmdline")]
+        variables = dict(word.split("=", 1) for word in words(pids["psetd"], "environ"))
+        os.kill(pids["psetd"], signal.SIGKILL)
+        return lambda: subprocess.Popen(command, env=variables, stderr=subprocess.DEVNULL)
+
     def cut(self):
         """Its packets vanish, both ways, with no word to either side."""
         ip("link", "set", self._cable, "nomaster")

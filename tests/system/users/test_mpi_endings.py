@@ -1,5 +1,6 @@
 """The last acts of a program with the MPI library. The plays are in endings.c."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -70,6 +71,17 @@ def test_pset_checkpoint_commits_for_the_version_of_the_last_rebuild(play):
         saved = job.find(r"^in coupled@(\d+)")[6 * version - 6][1]
         job.await_lines(f" from {saved}0$", 6)
     assert len({match[1] for match in job.await_lines(r"^stamp (\w{16})$", 3)}) == 3
+
+
+def test_rank_0_of_the_launchers_set_gets_the_input(tmp_path):
+    (tmp_path / "layout.toml").write_text("""set = [{ name = "ocean", ranks = "0-2" },
+        { name = "air", ranks = "3-5" }, { name = "coupled", union = ["air", "ocean"] }]""")
+    done = subprocess.run(
+        [BIN / "pset", "run", "--mpi", "--nodes", "3", "--layout", "layout.toml", "--",
+         BIN / "mpi-endings", "run", f"echo read $(cat); {BIN / 'pset'} end"],
+        cwd=tmp_path, env=os.environ | mpi_job.SETTINGS, input="42\n", text=True,
+        capture_output=True, timeout=120)
+    assert done.returncode == 0 and "read 42" in done.stdout
 
 
 def writes_by_process(job):

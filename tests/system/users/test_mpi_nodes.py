@@ -30,6 +30,8 @@ def test_a_progress_limit_gets_the_job_past_a_silent_link(tmp_path):
     survive("mute", tmp_path, "--progress-limit", "3s")
 
 
-def test_a_silent_link_costs_one_node_though_both_ends_are_in_long_sends(tmp_path, monkeypatch):
+@pytest.mark.parametrize("fault", ["mute", "mute_later"])
+def test_a_silent_link_costs_one_node_though_both_ends_are_in_long_sends(fault, tmp_path,
+                                                                         monkeypatch):
     monkeypatch.setenv("TRADE_ONCE_MUTED", "1")
-    survive("mute", tmp_path, "--progress-limit", "3s")
+    survive(fault, tmp_path, "--progress-limit", "3s")
