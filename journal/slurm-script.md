@@ -66,4 +66,4 @@ exit with it would queue for the whole allocation again.
 ## Signals twice
 
 Where Slurm signals every process, a rank gets its own copy and the launcher's. The script could read `ProctrackType` and silence the launcher,
-but a warning that comes between two worlds would then be lost. Twice is the lesser harm, and it stays open.
+but a warning that comes between two worlds would then be lost. The launcher now [finds out for itself](bugs/signal-to-every-process-comes-twice.md).

@@ -7,4 +7,4 @@
 - **Found in the fix** by a model tester: with an idle bridge that flapped on another node, a program that always failed was restarted without end. Only a node that had both the outage
   and the failure counted it. Now the node with the failure does (`AnotherNodesOutageDoesNotExcuseAFailureForEver`, seen to fail).
 - **Cost.** A program that really fails in those 5 s is run again, up to 20 times, even for an interface that it does not use, and the message says that a node was out of touch.
-- **Left.** A route that goes while its interface stays, and a flap that is over before the launcher has had a core, are not seen.
+- **Left.** A route that goes while its interface stays, and a flap that is over before the launcher has had a core, were not seen; see [the later fix](lost-route-ends-the-job.md).

@@ -6,8 +6,6 @@ namespace {
 // For a sender to go through a node's processes.
 constexpr Duration kTimeToSend = std::chrono::milliseconds(90);
 constexpr Duration kLongestWait = std::chrono::seconds(1);
-// A wrapper may pass on the signal that a scheduler has sent to us both.
-constexpr Duration kEchoTime = std::chrono::milliseconds(500);
 
 constexpr const char* kScript =
     R"(exec >&0; for n; do trap "echo $n" $n; done; while :; do read n && echo 0; done)";

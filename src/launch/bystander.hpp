@@ -12,6 +12,9 @@
 
 namespace pset::launch {
 
+// A wrapper may pass on the signal that a scheduler has sent to us both.
+constexpr Duration kEchoTime = std::chrono::milliseconds(500);
+
 class Bystander {
  public:
   // If the shell can't start, every signal counts as the launcher's alone.

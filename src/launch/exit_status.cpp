@@ -3,6 +3,7 @@
 #include <sys/signalfd.h>
 
 #include "base/duration.hpp"
+#include "launch/bystander.hpp"
 #include "launch/connection.hpp"
 #include "launch/poller.hpp"
 #include "launch/process.hpp"
@@ -11,8 +12,6 @@
 namespace pset::launch {
 namespace {
 
-// A wrapper may pass on the signal that a scheduler has sent to us both.
-constexpr Duration kEchoTime = std::chrono::milliseconds(500);
 constexpr std::string_view kStays =
     "pset: the job has ended, and this launcher waits for its status; signal it again to stop it\n";
 

@@ -1,5 +1,8 @@
 #include "launch/retries.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "launch/crashes.hpp"
 
 namespace pset::launch {

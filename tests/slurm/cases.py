@@ -520,7 +520,6 @@ def test_signals_that_slurm_sends_only_to_tasks_reach_each_rank_once(submit):
     job.await_output("warnings: 1", count=3)
 
 
-@pytest.mark.xfail(reason="the launcher can't know that Slurm has signalled the ranks too")
 def test_a_warning_that_slurm_sends_to_every_process_reaches_each_rank_once(submit):
     job = start_counting_warnings(submit)
     run("scancel", "--signal=USR1", job.id)

@@ -279,7 +279,7 @@ void add_launch(Commands& commands) {
       ->take_last();  // the Slurm script gives one before the user's
   add_duration(app, "--patience", options.patience, "Give up when no daemon answers for this long");
   add_duration(app, "--stall", options.stall,
-               "Leave the job when the ranks have had no lease for this long; 0 waits for ever");
+               "Leave the job when this node has held up its ranks for so long; 0 waits for ever");
   app.add_flag("--supervised", options.supervised)->group("");  // pset run tells of the job's end
   app.add_option("--shared-file", options.shared_file)->group("");
   add_program(app);

@@ -12,8 +12,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BIN, eventually
+from harness import BIN, eventually, is_idle
 from launched_nodes import Nodes, loading_everywhere
+from test_launch import PMI_BARRIER, PMI_INIT
 
 EXT4_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 # Root is not bound by RLIMIT_NPROC.
@@ -154,7 +155,8 @@ def test_a_bad_node_costs_no_job(make_cluster, undo, preload, program, kind, rol
     nodes.begin("--process-timeout", "2s" if kind == "hung_mount" else "5s")
     for node in nodes.job.nodes:
         if node == bad.node:
-            nodes.launch(node, bad.program, ".", prefix=bad.prefix + loading_everywhere(preload(SHORTAGE)))
+            nodes.launch(node, bad.program, ".",
+                         prefix=bad.prefix + loading_everywhere(preload(SHORTAGE)))
         else:
             nodes.launch(node, program, ".")
         if node >= 2:  # the spare that has come first is taken first
@@ -226,6 +228,55 @@ def test_a_launcher_without_a_spare_waits_for_room_until_the_stall_time(make_clu
     nodes.launch(2, "true")
     assert nodes.status_of(1) == 1
     assert "its /dev/shm is full, even after 2s" in nodes.output()
+
+
+@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+def test_a_launcher_without_descriptors_waits_for_a_leftover_only_for_the_linger(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all(
+        "--linger=1s", "--wrapped", BIN / "mpi-hangs", "sh", "-c",
+        f"[ $PSET_WORLD_RANK = 1 ] || sleep 600 & exec {BIN}/mpi-hangs")
+    nodes.await_words("coupled@1", 2)
+    starve_of_descriptors(nodes, nodes.launchers[1].pid)
+    nodes.pset("end")
+    assert nodes.status_of(2) == 74 and "had no descriptor" in nodes.output()
+
+
+def test_a_fence_that_lacks_a_descriptor_is_not_the_programs_failure(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin().launch_all("bash", "-c", f"""
+        [ $PSET_RESTARTS = 0 ] || exit 0
+        until [ -e go ]; do sleep 0.05; done; {PMI_INIT}; {PMI_BARRIER}""")
+    starve_of_descriptors(nodes, nodes.launchers[1].pid)
+    (nodes.folder / "go").touch()
+    assert nodes.status_of(2) == 0
+
+
+def starve_of_descriptors(nodes, launcher):
+    """Once it has made the next world's backstop, without which it would leave at once."""
+    def backstops():
+        with contextlib.suppress(OSError):
+            children = Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split()
+            return sum("backstop" in Path(f"/proc/{child}/comm").read_text() for child in children)
+    nodes.expect(lambda: backstops() == 2 and is_idle(launcher))
+    resource.prlimit(launcher, resource.RLIMIT_NOFILE, (24, 24))
+
+
+@pytest.mark.xfail(reason="only the exec of a rank's first process is timed", match="never held")
+def test_a_hung_mount_behind_a_wrapper_costs_no_job(make_cluster, undo):
+    nodes = Nodes(make_cluster(), 3)
+    bad = BadNode(nodes, 1, "hung_mount", shutil.which("true"), undo)
+    nodes.begin("--process-timeout", "2s")
+    bad.hung_mount()
+    for node in nodes.job.nodes:
+        nodes.launch(node, "sh", "-c", bad.program if node == 1 else "true")
+    eventually(lambda: nodes.launchers[2].poll() == 0, 15)
+
+
+@pytest.mark.xfail(reason="the first world is never tried again", match="assert 127 == 0")
+def test_a_node_that_cannot_start_the_first_world_costs_no_job(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin()
+    for node in nodes.job.nodes:
+        nodes.launch(node, "sh", "-c", "./missing" if node == 1 else "true")
+    assert nodes.status_of(2) == 0
 
 
 def test_threads_fit_beside_a_large_stack_limit(start_world):

@@ -9,7 +9,7 @@ import time
 import by_hand
 import pytest
 import test_far_nodes
-from harness import eventually, is_stopped
+from harness import BIN, eventually, is_stopped
 from launched_nodes import Nodes
 from test_launch import PMI_INIT
 from test_shortage import ran_in_own_network
@@ -96,6 +96,22 @@ def test_a_stopped_rank_gives_up_its_lock_before_its_successor_runs_out_of_retri
     nodes.job.daemons[1].send_signal(signal.SIGSTOP)
     assert nodes.status_of(2) == 0
     assert f"have locked {nodes.folder}/lock.0" in nodes.output()
+
+
+@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+@pytest.mark.xfail(reason="in an outage of all nodes, a kill would lose the ranks' state",
+                   match="is_free.* never held")
+def test_a_stopped_rank_of_the_mpi_library_gives_up_its_lock(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin().launch_all(
+        "--wrapped", BIN / "mpi-hangs", "sh", "-c",
+        f"flock lock.$PSET_WORLD_RANK {BIN}/mpi-hangs")
+    nodes.await_words("coupled@1", 2)
+    nodes.job.daemons[1].send_signal(signal.SIGSTOP)
+    nodes.await_words("coupled@2", 2)
+
+    def is_free():
+        return subprocess.run(["flock", "-n", nodes.folder / "lock.0", "true"]).returncode == 0
+    eventually(is_free, 15)
 
 
 def test_ranks_without_a_lock_outlast_an_outage_of_that_length(make_cluster):

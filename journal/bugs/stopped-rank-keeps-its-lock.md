@@ -1,0 +1,10 @@
+# A cut-off rank kept its file lock, and new worlds failed until the job ended
+
+- **Found by** a model tester.
+- **Cause.** A node without a lease keeps its ranks stopped for `--stall` (10m), and their successors give up after `--retry-for` (2m).
+- **Fix.** After half of `--retry-for`, a launcher whose stopped ranks hold a lock kills them. Killing them at the process timeout was rejected, since HDF5
+  locks every file and each short outage would restart such programs. So was retrying until `--stall`, which idles every node for ten minutes.
+- **Cost.** An outage of over 60 s outside a hold restarts a program that holds a lock, even if nobody has replaced it. A node can't tell its own cut from
+  everybody's.
+- **Test.** `test_a_stopped_rank_gives_up_its_lock_before_its_successor_runs_out_of_retries`.
+- **Left.** Ranks of the MPI library keep their locks until `--stall`. In an outage of all nodes, this rule would kill every copy of their state.
