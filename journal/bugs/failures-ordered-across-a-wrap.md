@@ -10,7 +10,7 @@
 - **Rejected.** The time at which arrivals reach the coordinator: a node arrives only when its last rank is gone, so that measures the slowest kill.
 - **Tests.** `Ending.FailuresAreOrderedAcrossAWrapOfTheClock`, and `test_the_first_failure_gives_the_status_though_anothers_clock_is_behind`.
 - **A second cause.** An exit was dated when its launcher heard of it, so a launcher without a core lost to a failure that the exit had caused, even with one clock.
-  An MPI program now dates its own report (`RankProgram.AnExitCountsFromItsCall…`). An abort, and the end of a rank without MPI, are still dated by the launcher.
+  An MPI program now dates its own report (`RankProgram.AnExitCountsFromItsCall…`). So do an abort and a script's failure (`test_a_scripts_failure_comes_first_though_its_launcher_hears_of_it_last`).
 - **Left.** A lead is underrated by the fastest way back, and a lag by the fastest way there. No exchange of messages does better: a clock that is ahead by *d* shows just as
   a way there that is longer by *d* with a way back that is shorter by *d*. A restarted daemon knows no lead until its first grant.
 - **Cause and effect.** A kill always comes before an exit, a broken connection after it, and an abort by the MPI library counts as 0.15 s later. So only a rank's own exit or abort can overtake

@@ -148,6 +148,21 @@ def test_the_loss_of_a_node_that_has_finished_loses_nothing(start_world):
     world.finish()
 
 
+@pytest.mark.xfail(reason="any node's loss restarts the world", match="it ran again")
+def test_a_rank_that_has_finished_on_a_lost_node_does_not_run_again(start_world):
+    world = start_world("--nodes", 2, "--spare-nodes", 1, "--node-timeout=20s",
+                        "--process-timeout=40s", layout=TWO_RANKS, script="""
+        echo ready; until [ -e go ]; do sleep 0.01; done; echo >>ran$PSET_WORLD_RANK""")
+    eventually(lambda: world.output.read_text().count("ready") == 2)
+    os.kill(world.launcher_pid(1), signal.SIGSTOP)
+    (world.cluster.folder / "go").touch()
+    ran = world.cluster.folder / "ran1"
+    eventually(lambda: ran.exists() and ran.read_text())
+    os.kill(world.launcher_pid(1), signal.SIGKILL)
+    assert world.status() == 0
+    assert ran.read_text() == "\n", "it ran again"
+
+
 def test_the_loss_of_a_finished_node_with_unwritten_output_is_no_success(make_cluster, request):
     cluster = make_cluster().up(3, TWO_RANKS)
     unread, full = os.pipe()
