@@ -31,6 +31,17 @@ bool Crashes::note(const Ending& crash, Duration lifetime) {
          crashes_.size() >= size_t{kUnlikeFactor} * limit_;
 }
 
+std::vector<int64_t> Crashes::pack() const {
+  std::vector<int64_t> packed(crashes_.size());
+  std::ranges::transform(crashes_, packed.begin(), &Ending::pack);
+  return packed;
+}
+
+void Crashes::inherit(const std::vector<int64_t>& packed) {
+  crashes_.resize(packed.size());
+  std::ranges::transform(packed, crashes_.begin(), Ending::unpack);
+}
+
 std::string Crashes::explain(std::string_view last) const {
   return fmt::format("{}, which was crash number {} with no progress between", last, count());
 }

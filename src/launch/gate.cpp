@@ -14,7 +14,7 @@ void Gate::begin(const World& world, const StartRanks& start, Time now) {
   step_ = Step::kPause;
   paused_until_ = now + start.pause;
   spares_due_ = std::min(spares_due_, start.awaits_spares ? now + plan_.frozen_limit : now);
-  swap_ = {world.set, start.suspicion};
+  swap_ = {world.set, start.suspicion, start.crashes};
   serve(now);
 }
 

@@ -203,6 +203,10 @@ class Launcher {
     bool acted = false;
     for (; !events_.empty() && !quit_; events_.pop_front()) {
       if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
+      const HandedCrashes& handed = supervision_.notice().world.handed;
+      if (auto* met = std::get_if<Met>(&events_.front());
+          met && met->world.restarts == handed.restarts)
+        met->crashes = handed.crashes;
       // Here, since a Met that is ahead of it in the queue shuts the gate.
       if (auto* tick = std::get_if<Tick>(&events_.front()); tick && !gate_.is_open())
         tick->lease.clear_at = kNever;

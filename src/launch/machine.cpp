@@ -77,7 +77,7 @@ void Machine::on(Met& met) {
                                           to_string(world_.set), world_.size(), cause)});
   }
   effects_.emplace_back(StartRanks{met.least.status, retries_.pause(), suspicion_.reason(),
-                                   !met.least.lacks_program()});
+                                   !met.least.lacks_program(), crashes_.pack()});
 }
 
 std::optional<End> Machine::judge(const Met& met) {
@@ -85,6 +85,7 @@ std::optional<End> Machine::judge(const Met& met) {
   const bool progressed = std::exchange(kept_, false) || met.world.checkpoint > greatest_;
   greatest_ = std::max(greatest_, met.world.checkpoint);
   if (progressed) crashes_.note_progress();
+  if (!met.crashes.empty()) crashes_.inherit(met.crashes);
   if (progressed) retries_.note_progress();
   if (progressed || met.world.restarts != world_.restarts + 1) suspicion_.clear();
   const bool same_members = has_same_members(met.world);

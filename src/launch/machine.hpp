@@ -32,7 +32,8 @@ namespace pset::launch {
 struct Met {
   World world;
   Ending least;
-  std::string culprit;  // the name of least.rank: "rank 5 (atmosphere/1 on node 2)"
+  std::string culprit;           // the name of least.rank: "rank 5 (atmosphere/1 on node 2)"
+  std::vector<int64_t> crashes;  // as counted by a launcher that was swapped out of the last world
 };
 
 // How far a rank has come with MPI.
@@ -120,10 +121,11 @@ using Event =
 
 // Those of Machine::world(). They are held until ReleaseRanks.
 struct StartRanks {
-  int last_status = 0;        // of the rank that all nodes blame for the last world's end
-  Duration pause{};           // before they may be released
-  std::string suspicion;      // why this node should give way to a spare, if it should
-  bool awaits_spares = true;  // for that, if the job has only just begun
+  int last_status = 0;           // of the rank that all nodes blame for the last world's end
+  Duration pause{};              // before they may be released
+  std::string suspicion;         // why this node should give way to a spare, if it should
+  bool awaits_spares = true;     // for that, if the job has only just begun
+  std::vector<int64_t> crashes;  // for that spare: see Crashes::pack()
 };
 
 struct ReleaseRanks {

@@ -56,6 +56,12 @@ def test_a_rank_that_crashes_on_every_node_moves_once_and_ends_the_job(start_wor
     assert world.log().count(" drained, since") == 1
 
 
+def test_the_count_of_crashes_outlasts_the_swap_of_a_worlds_only_node(start_world):
+    world = start_world("--nodes", 1, "--spare-nodes", 4,
+                        layout='[[set]]\nname = "all"\nranks = "0"\n', script="echo; kill -KILL $$")
+    assert (world.status(), world.output.read_text().count("\n")) == (137, 5)
+
+
 def test_a_swapped_node_is_the_last_spare_to_be_used(start_world):
     world = start_world("--spare-nodes", 2, *NODE_1_IS_SICK)
     assert "1" not in nodes_of(world.ranks())
