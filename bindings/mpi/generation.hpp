@@ -21,7 +21,8 @@ namespace pset::mpi {
 // number to a new one, which a late message could then reach.
 class Generation : public std::enable_shared_from_this<Generation> {
  public:
-  enum class Phase { kCreating, kReady, kFailed, kRevoked };
+  // kFinalized: all members have come, but one of them has called MPI_Finalize.
+  enum class Phase { kCreating, kReady, kFinalized, kFailed, kRevoked };
 
   // Takes the ranks in MPI_COMM_WORLD of all the meeting's members.
   explicit Generation(std::vector<int> members) : members_(std::move(members)) { ++unrevoked_; }
@@ -68,7 +69,7 @@ class Generation : public std::enable_shared_from_this<Generation> {
 
  private:
   void create(const std::vector<Blueprint>& blueprints);
-  int add(Creator& creator, const Blueprint& blueprint);  // MPI's code
+  int add(Creator& creator, const Blueprint& blueprint, bool is_last);  // MPI's code
 
   static inline std::atomic<int> unrevoked_ = 0;
 
@@ -81,6 +82,7 @@ class Generation : public std::enable_shared_from_this<Generation> {
   std::vector<int> members_;
   size_t harmless_failures_ = 0;  // the first so many of failed_ranks() are no members
   int error_ = MPI_SUCCESS;
+  int has_any_finalized_ = 0;  // the creating thread's
 };
 
 }  // namespace pset::mpi

@@ -2,6 +2,7 @@
 
 - **Found by** a model tester. A rank died while the others, already finalized, waited in the last `pset_meet`. All redid the step, only the new ranks flushed it, and the job gave 0.
 - **Cause.** `MPI_Finalize` deletes `MPI_COMM_SELF`'s attributes, so a second call had no callbacks to run. The libraries behind them have shut down, so running them again is not safe either.
-- **Fix.** A finalized process makes way for a spare when its set meets again. It does so at the creation's end, so that all go after one meeting and count as one crash. It first asks whether the job has ended, since the manual's loop comes to the rebuild while another rank calls `pset_end`.
+- **Fix.** A finalized process makes way for a spare when its set meets again. It does so at the creation's end, so that all go after one meeting and count as one crash. It first asks whether the job has ended, since the manual's loop comes to the rebuild while another rank calls `pset_end`. The creation's last barrier tells the other members, which wait for the next version.
+- **Failed attempt.** At first those returned from the rebuild. With a short step they finalized in turn, and were replaced in turn, until `--max-crashes` ended the job.
 - **Cost.** Such a fault takes every finalized rank's memory, and counts as two crashes.
 - **Test.** `test_work_that_is_done_again_after_mpi_finalize_is_flushed_too`.

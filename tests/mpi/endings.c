@@ -69,8 +69,7 @@ static void write_on(pset_process* me) {
 }
 
 /* The test kills the first holder of rank 3 once the others have finalized. */
-static void finalize_and_die(pset_process* me, MPI_Comm all) {
-  if (MPI_Barrier(all) != MPI_SUCCESS) return;
+static void finalize_and_die(pset_process* me) {
   while (pset_id(me) == 4) pause();
   said[0] = said[1] = '\0';
   MPI_Finalize();
@@ -79,7 +78,7 @@ static void finalize_and_die(pset_process* me, MPI_Comm all) {
 
 static void work(pset_process* me, MPI_Comm all, char** words) {
   if (plays("write")) write_on(me);
-  if (plays("finalize_first")) finalize_and_die(me, all);
+  if (plays("finalize_first")) finalize_and_die(me);
   if (plays("abort") && rank == 1) MPI_Abort(all, 0);
   if (plays("bsend") || plays("short") || plays("freed") || plays("finalized")) hand_in(all);
   if (plays("run") && rank == 0)

@@ -35,11 +35,11 @@ def test_mpi_finalize_runs_the_callbacks_of_mpi_comm_self_in_reverse(play):
 
 
 def test_work_that_is_done_again_after_mpi_finalize_is_flushed_too(play):
-    job = play("finalize_first")
+    job = play("finalize_first", ranks=8)
     job.await_lines("^flushed 'ba' in version 1$", 5)
     job.send(3, signal.SIGKILL)
     assert job.await_exit() == 0
-    last = max(int(line[1]) for line in job.find(r"^in coupled@(\d+)"))
+    last, = {int(line[1]) for line in job.find(r"^in coupled@(\d+)")} - {1}
     assert len(job.find(f"^flushed 'ba' in version {last}$")) == 6
 
 
