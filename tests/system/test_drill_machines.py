@@ -105,6 +105,14 @@ def test_each_machine_plays_its_own_part(machines):
     assert report["audit"]["versions_read_back"] == report["audit"]["versions_seen"]
 
 
+def test_a_node_without_power_does_not_pass_for_a_frozen_one_behind_a_firewall(machines):
+    machines.write(10, *(event(at_s, "power_off", which="coordinator") for at_s in (1, 3, 5)))
+    scenario = machines.folder / "scenario.toml"
+    scenario.write_text(scenario.read_text().replace("timeout_s = 1", "timeout_s = 60"))
+    machines.launch()
+    assert sum(entry["versions"] for entry in machines.merge()["events"]) > 0
+
+
 def test_the_job_comes_back_from_an_outage_of_every_machine(machines):
     machines.write(14, LOAD, event(2, "storm", set="ocean"))
     machines.launch()

@@ -4,11 +4,11 @@
 
 #include "agreement/entry.hpp"
 #include "base/address.hpp"
+#include "base/arp.hpp"
 #include "disk/controls.hpp"
 #include "rig/child.hpp"
+#include "rig/deafen.hpp"
 #include "rig/system.hpp"
-
-#include "base/arp.hpp"
 
 namespace pset::drill {
 namespace {
@@ -197,6 +197,9 @@ Nanos Cluster::kill(const Children& children, std::optional<Nanos> since) {
 }
 
 Nanos Cluster::unplug(const Children& children, Nanos since) {
+  for (const ChildPointer& child : children) {
+    if (child->alive && child->is_daemon()) deafen(child->pid);
+  }
   return put_down(children, SIGSTOP, since);
 }
 

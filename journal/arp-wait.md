@@ -1,0 +1,19 @@
+# Waiting out ARP's retry
+
+**Problem.** One packet during a loss of carrier puts its neighbour out of reach for a second. [Muting the daemon](loss-of-carrier.md) keeps neither other programs nor the kernel quiet,
+and a switch's port may forward only after the carrier is back. Behind a gateway the node then sends nothing for up to 1.6 s. For that long a flap and a power cut look the same, so only a wait can tell them apart.
+
+**Decision.** Every wait that must outlast an outage is longer by `Settings::arp_wait`: the verdict, the span of touch, and both lengths of the lease.
+It is 1.1 s, and 0 for a job on loopback addresses. `pset init` logs it, so all daemons agree on the lease. Older logs lack it, and get 1.1 s.
+
+| Option | Outcome |
+| --- | --- |
+| A longer default node timeout | No. A job that names its own timeout would lose the protection, and touch and the lease would grow by 2.2 and 3.3 s |
+| Wait only behind a gateway, or where `arp_evict_nocarrier` is 1 | No. Small jobs on one subnet fail too, entries also age out in a long silent outage, and routes change after `pset init` |
+| Bystanders, the rule for watches that missed a return, and greetings | Deleted. They looked for a neighbour that was still in reach, and greetings spoiled those on a port that forwards late |
+| Delete the muting too | No. A flap within a second of the last one flushes the pending request and loses the next, so a node that writes in each is never heard. `test_quick_flaps_in_which_another_program_writes_stop_nobody` shows that |
+
+**Cost.** Off loopback a lost node is repaired 1.1 s later, new ranks start 1.1 s later, and a node that is cut off says `OUT_OF_TOUCH` after 2.1 s. A crash costs the same as before, and so does a refusal.
+`pset init --arp-wait 0s` brings the old times back.
+
+**Left.** That series of flaps with another writer. The node sends no packet for as long as it lasts, just like a dead one.
