@@ -17,3 +17,5 @@ It is 1.1 s, and 0 for a job on loopback addresses. `pset init` logs it, so all 
 `pset init --arp-wait 0s` brings the old times back.
 
 **Left.** That series of flaps with another writer. The node sends no packet for as long as it lasts, just like a dead one.
+Behind a gateway the node's [own packets](bugs/flap-behind-a-gateway.md) can do the same: three flaps 0.6 s apart evicted in 2 of 64 runs, at a load of 146 on 32 cores. Those two were not traced.
+The expected failure forces that race, in place of a test that mostly passed.

@@ -1,6 +1,6 @@
 # One packet during a flap spoils the gateway's entry
 
-The [ARP wait](../arp-wait.md) has since cured both faults on this page, and the tests no longer skip.
+The [ARP wait](../arp-wait.md) has since cured both faults on this page, but for flaps that come before ARP's retry; and the tests no longer skip.
 
 Linux then sends nothing through the gateway until it repeats its ARP request, 1 s later. A node whose peers are all beyond it is silent for two ride-throughs, so no detector can tell it from a dead one.
 Only a privilege or a broadcast could mend the entry sooner.

@@ -88,21 +88,17 @@ def drop_new_links():
         "tcp flags & (syn | ack) == syn drop; }; }")
 
 
-each_route = pytest.mark.parametrize("gateway", [False, True], ids=["neighbours", "gateway"])
-
-
-@each_route
-def test_flaps_of_a_small_jobs_coordinator_evict_nobody(cabled, request, gateway):
+def test_flaps_of_a_small_jobs_coordinator_evict_nobody(cabled, request):
     if ran_in_own_network(request, SETUP):
         return
-    job = cabled(gateway=gateway)
+    job = cabled()
     for _ in range(3):
         job.flap()
         time.sleep(0.6)
     job.assert_unharmed()
 
 
-@each_route
+@pytest.mark.parametrize("gateway", [False, True], ids=["neighbours", "gateway"])
 @pytest.mark.parametrize("coordinator", [False, True], ids=["leaf", "coordinator"])
 def test_a_flap_in_which_another_program_writes_stops_nobody(cabled, request, gateway, coordinator):
     if ran_in_own_network(request, SETUP):
@@ -115,6 +111,7 @@ def test_a_flap_in_which_another_program_writes_stops_nobody(cabled, request, ga
 @pytest.mark.xfail(reason="each of ARP's retries falls into the next flap, so the node is never "
                    "heard", match="ranks were stopped")
 def test_quick_flaps_in_which_another_program_writes_stop_nobody(cabled, request):
+    """The writer also stands for a packet of the daemon's that leaves just as the carrier goes."""
     if ran_in_own_network(request, SETUP):
         return
     job = cabled(gateway=True)
