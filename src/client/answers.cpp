@@ -292,6 +292,8 @@ Time give_up_time(const Session& session, const OpenCall& open) {
   if (!open.meeting_name && !std::holds_alternative<WaitCall>(open.call)) {
     return std::min(open.deadline, silent_since + kPromptPatience);
   }
+  if (session.forsaken_at >= open.started + kRestartPatience)
+    return std::min(open.deadline, session.forsaken_at);
   if (session.stage != Session::Stage::kDisconnected) return open.deadline;
   return std::min(open.deadline, silent_since + kRestartPatience);
 }

@@ -59,6 +59,7 @@ void Client::receive(Time now, ToClient message) {
                    for (const News& news : missed.entries) learn(news);
                  },
                  [&](const Recalled& recalled) { session_.queries.answer(recalled); },
+                 [&](const Forsaken&) { session_.forsaken_at = now; },
                  [&](Stuck& stuck) { session_.stuck = std::move(stuck.meetings); },
              },
              message);

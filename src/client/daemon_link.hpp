@@ -12,6 +12,7 @@
 
 #include "client/client.hpp"
 #include "client/endpoint.hpp"
+#include "client/errands.hpp"
 #include "client/last_entries.hpp"
 #include "client/wakers.hpp"
 #include "local/board.hpp"
@@ -105,7 +106,7 @@ class DaemonLink {
   // Connects, notices a lost daemon, and shows signs of life. `poller` watches the socket under
   // this link's address, at times the daemon's bells too, and must outlive the link. `signalled`
   // says that it fired. Returns when to call again.
-  [[nodiscard]] Time tend(Poller& poller, bool signalled);
+  [[nodiscard]] Time tend(Poller& poller, Errands& errands, bool signalled);
   // Whether new attachments should get a new link.
   [[nodiscard]] bool is_spent();
   [[nodiscard]] bool has_strays();
@@ -137,6 +138,10 @@ class DaemonLink {
 
   // link_upkeep.cpp
   void connect(Time now, Poller& poller);
+  void reconnect(Time now, Poller& poller, Errands& errands);
+  [[nodiscard]] bool adopt(Time now, Poller& poller, Result<Descriptor> socket);
+  void take_notes(Time now);
+  [[nodiscard]] bool has_errand_to_take() const;
   void greet(Time now, Poller& poller);
   void disconnect(Time now, Poller& poller, const Error& error);
   [[nodiscard]] bool is_in_transit() const;
@@ -145,7 +150,7 @@ class DaemonLink {
   void await_next_run(Time now, Poller& poller);
   void note_admission(const Client::Admission& admission);
   void watch_for_second_job(Time now);
-  void doubt_silent_daemon(Time now);
+  void doubt_silent_daemon(Time now, Errands& errands);
   void show_life(Time now);
   void notice_sleep(Time now);
   [[nodiscard]] Duration beat_interval() const;
@@ -181,6 +186,13 @@ class DaemonLink {
   std::optional<uint32_t> refusals_before_;  // only if another process had attached with its rank
   Time welcome_due_ = kNever;                // see doubt_silent_daemon()
   Duration connect_gap_{};
+  // The errands of a link that has been in its job.
+  std::future<Result<Descriptor>> connection_;
+  std::future<Tether> fastening_;  // it has the tether's files meanwhile
+  std::future<std::optional<int32_t>> end_note_;
+  std::future<Result<>> job_note_;
+  uint64_t forks_ = 0;  // before connection_ began
+  Time greet_at_;       // even if the tether is still loose
 };
 
 }  // namespace pset

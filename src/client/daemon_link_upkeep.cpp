@@ -19,17 +19,18 @@ constexpr Duration kLongestBeatInterval = milliseconds(500);
 
 }  // namespace
 
-Time DaemonLink::tend(Poller& poller, bool signalled) {
+Time DaemonLink::tend(Poller& poller, Errands& errands, bool signalled) {
   const Lock lock(mutex_);
   const Time now = read_clock();
-  if (!signalled && now < tend_at_) return tend_at_;
+  if (!signalled && now < tend_at_ && !has_errand_to_take()) return tend_at_;
   tend_at_ = Time();  // so that it does not call itself
 
   // Once the daemon is known to be gone, shared memory holds the last that it had to say.
   const bool lost = signalled && endpoint_ && endpoint_->greeted() && endpoint_->hung_up();
   take_in(now);
   watch_for_second_job(now);
-  doubt_silent_daemon(now);
+  doubt_silent_daemon(now, errands);
+  take_notes(now);
   if (const std::optional<int32_t> status = lost && serving_ ? board_->end() : std::nullopt) {
     client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, board_->applied()});
   }
@@ -37,44 +38,84 @@ Time DaemonLink::tend(Poller& poller, bool signalled) {
   if (lost) disconnect(now, poller, {PSET_UNREACHABLE, "the node's daemon has stopped"});
   if (client_.session().closed) {
     if (endpoint_) disconnect(now, poller, {});
+    connection_ = {};
     return tend_at_ = kNever;
   }
-  if (!endpoint_ && now >= connect_at_) connect(now, poller);
-  if (endpoint_ && !endpoint_->greeted()) greet(now, poller);
+  if (!endpoint_ && now >= connect_at_)
+    job() == JobId() ? connect(now, poller) : reconnect(now, poller, errands);
+  // The daemon relies only on a tether that it finds fastened.
+  const bool may_greet = !fastening_.valid() || now >= greet_at_;
+  if (endpoint_ && !endpoint_->greeted() && may_greet) greet(now, poller);
   show_life(now);
   give_out(now);
   is_in_transit() ? follow_bells(poller) : leave_bells();
 
   tend_at_ =
-      std::min({now + beat_interval(), endpoint_ ? kNever : connect_at_, client_.deadline()});
+      std::min({now + beat_interval(), endpoint_ || connection_.valid() ? kNever : connect_at_,
+                client_.deadline()});
   // Calls may have ended, or lost their daemon. A timer that has rung is the program's to reset.
   if (wakers_.exposed() && now < wakers_.timer_at()) reset_timer(now);
   return tend_at_;
 }
 
-void DaemonLink::connect(Time now, Poller& poller) {
-  // Once a process is in a job, the daemon itself tells whether it serves that one.
-  const bool newcomer = job() == JobId();
-  if (newcomer && intent_ == Intent::kJoin && holds_another_runs_end(directory_, claim_.run))
-    return await_next_run(now, poller);
-  const Result<> connected =
-      (newcomer ? connect_to_job(directory_, kClientSocket, claim_, intent_)
-                : connect_at(directory_, kClientSocket))
-          .and_then([&](Descriptor&& socket) {
-            return poller.add(endpoint_.emplace(std::move(socket)).socket(), this);
-          });
-  if (connected) return;
-  disconnect(now, poller, connected.error());
-  if (newcomer && !check_job(directory_, claim_, Intent::kLook)) return;
-  const std::optional<int32_t> status = read_end_note(directory_, newcomer ? claim_.run : job());
-  if (!status) return;
-  if (!newcomer) {
-    // It has slept through a daemon's life, and so has missed at least the entry with the end.
-    read_last_entries(directory_, client_, from_log_);
-    const Index missed = client_.session().replica.index().next();
-    client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, missed});
-    return wakers_.nudge();
+bool DaemonLink::adopt(Time now, Poller& poller, Result<Descriptor> socket) {
+  const Result<> connected = std::move(socket).and_then([&](Descriptor&& open) {
+    return poller.add(endpoint_.emplace(std::move(open)).socket(), this);
+  });
+  if (!connected) disconnect(now, poller, connected.error());
+  return connected.has_value();
+}
+
+// Once a process is in a job, the daemon itself tells whether it serves that one.
+void DaemonLink::reconnect(Time now, Poller& poller, Errands& errands) {
+  std::optional<Result<Descriptor>> socket = take_result(connection_);
+  // A child's copy of the socket would hide this process's death.
+  if (socket && *socket && forks_ != errands.forks()) {
+    const Endpoint ended(**std::exchange(socket, std::nullopt));
   }
+  if (!socket) {
+    if (connection_.valid()) return;
+    forks_ = errands.forks();
+    connection_ =
+        errands.run([directory = directory_] { return connect_at(directory, kClientSocket); });
+  } else if (adopt(now, poller, *std::move(socket))) {
+    if (fastening_.valid()) return;
+    greet_at_ = now + beat_interval() / 2;
+    fastening_ = errands.run([directory = directory_, tether = tether_.hand_over()]() mutable {
+      tether.fasten(directory);
+      return std::move(tether);
+    });
+  } else if (!end_note_.valid()) {
+    end_note_ =
+        errands.run([directory = directory_, id = job()] { return read_end_note(directory, id); });
+  }
+}
+
+bool DaemonLink::has_errand_to_take() const {
+  return is_done(connection_) || is_done(fastening_) || is_done(end_note_) || is_done(job_note_);
+}
+
+void DaemonLink::take_notes(Time now) {
+  if (std::optional<Tether> fastened = take_result(fastening_)) tether_ = *std::move(fastened);
+  const Result<> ours = take_result(job_note_).value_or(Result<>());
+  if (!ours && client_.session().stage == Session::Stage::kGreeting)
+    client_.receive(now, Farewell{PSET_UNREACHABLE, ours.error().message});
+  const std::optional<int32_t> status = take_result(end_note_).value_or(std::nullopt);
+  if (!status || endpoint_) return;
+  // It has slept through a daemon's life, and so has missed at least the entry with the end.
+  read_last_entries(directory_, client_, from_log_);
+  const Index missed = client_.session().replica.index().next();
+  client_.receive(now, Farewell{PSET_ENDED, describe_end({*status}), *status, missed});
+  wakers_.nudge();
+}
+
+void DaemonLink::connect(Time now, Poller& poller) {
+  if (intent_ == Intent::kJoin && holds_another_runs_end(directory_, claim_.run))
+    return await_next_run(now, poller);
+  if (adopt(now, poller, connect_to_job(directory_, kClientSocket, claim_, intent_))) return;
+  if (!check_job(directory_, claim_, Intent::kLook)) return;
+  const std::optional<int32_t> status = read_end_note(directory_, claim_.run);
+  if (!status) return;
   if (const Result<> ours = check_job(directory_, claim_, intent_); !ours) {
     return fail_for_good({PSET_BAD_ARGUMENT, ours.error().message});
   }
@@ -153,12 +194,13 @@ void DaemonLink::watch_for_second_job(Time now) {
 }
 
 // A daemon that has no log can't tell whose process this is, and its job may never begin.
-void DaemonLink::doubt_silent_daemon(Time now) {
+void DaemonLink::doubt_silent_daemon(Time now, Errands& errands) {
   if (now < welcome_due_ || client_.session().stage != Session::Stage::kGreeting) return;
   welcome_due_ = kNever;
-  if (const Result<> ours = check_job(directory_, claim_, Intent::kLook); !ours) {
-    client_.receive(now, Farewell{PSET_UNREACHABLE, ours.error().message});
-  }
+  if (job_note_.valid()) return;
+  job_note_ = errands.run([directory = directory_, claim = claim_] {
+    return check_job(directory, claim, Intent::kLook);
+  });
 }
 
 void DaemonLink::greet(Time now, Poller& poller) {
@@ -174,7 +216,7 @@ void DaemonLink::greet(Time now, Poller& poller) {
   }
   connect_gap_ = {};
   if (job() != JobId()) welcome_due_ = now + kHandoverTime;
-  tether_.fasten(directory_);
+  if (job() == JobId()) tether_.fasten(directory_);
   client_.connected(tether_.id(), read_boot_id(), claim_.run);
 }
 

@@ -64,6 +64,11 @@ Answer describe_delay(const Session& session, const OpenCall& open, Time now) {
                                            : "the daemon has restarted and is still catching up"};
   }
   if (status == PSET_UNREACHABLE) {
+    if (open.meeting_name || std::holds_alternative<WaitCall>(open.call)) {
+      return {
+          status,
+          "the job's other daemons went while this node was out of touch, so it may have ended"};
+    }
     if (now > session.heard + kRecently) return {status, "the daemon does not answer"};
     return {PSET_NO_QUORUM, "no majority of the daemons answered in time"};
   }

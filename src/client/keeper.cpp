@@ -1,20 +1,17 @@
 #include "client/keeper.hpp"
 
-#include <link.h>
 #include <pthread.h>
-#include <sched.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
-#include <span>
+
+#include "client/thread.hpp"
 
 namespace pset {
 namespace {
 
-constexpr size_t kOwnStackBytes = size_t{1} << 20;
 constexpr Duration kCountInterval = std::chrono::seconds(1);
 
 // Never destroyed: programs call the library from their own static destructors.
@@ -26,6 +23,7 @@ struct Keeper {
 
   Poller poller;
   Descriptor bell;
+  Errands errands{bell.get()};
   std::vector<Kept> links;
   std::vector<std::shared_ptr<DaemonLink>>
       disowned;                 // their locks may be held, so they are never freed
@@ -63,7 +61,8 @@ std::optional<Time> tend_links(Keeper& self, const std::vector<const void*>& sig
   Time next = now + kCountInterval;
   for (const Keeper::Kept& kept : self.links) {
     if (const std::shared_ptr<DaemonLink> link = kept.link.lock()) {
-      next = std::min(next, link->tend(self.poller, std::ranges::count(signalled, link.get()) > 0));
+      next = std::min(next, link->tend(self.poller, self.errands,
+                                       std::ranges::count(signalled, link.get()) > 0));
     }
   }
   return next;
@@ -82,6 +81,11 @@ void* keep(void* argument) {
   return nullptr;
 }
 
+void stay_parent() {
+  if (keeper) keeper->errands.note_fork();
+  keeper_mutex.unlock();
+}
+
 void leave_parent() {
   if (keeper) {
     for (const Keeper::Kept& kept : keeper->links) {
@@ -91,61 +95,6 @@ void leave_parent() {
     keeper = nullptr;
   }
   keeper_mutex.unlock();
-}
-
-// The program's signals are for the program's threads.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    ::sigfillset(&all);
-    ::pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  ~SignalsBlocked() { ::pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
-
-// glibc takes a thread's copy of all thread-local data out of its stack, and models have megabytes.
-size_t stack_bytes() {
-  size_t bytes = kOwnStackBytes;
-  const auto add_module = [](dl_phdr_info* module, size_t /*size*/, void* total) {
-    for (const ElfW(Phdr) & segment : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
-      if (segment.p_type != PT_TLS) continue;
-      // The start and the end of the data, and the stack's own, are each aligned.
-      *static_cast<size_t*>(total) += segment.p_memsz + 3 * segment.p_align;
-    }
-    return 0;
-  };
-  ::dl_iterate_phdr(add_module, &bytes);
-  return bytes;
-}
-
-// A new thread inherits its maker's real-time priority, and at the same one it would get no turn
-// beside a program that computes. The kernel keeps a little of each core for ordinary threads.
-void make_way_for(pthread_t thread) {
-  sched_param rank{};
-  if (::sched_getscheduler(0) != SCHED_FIFO || ::sched_getparam(0, &rank) != 0) return;
-  ++rank.sched_priority;
-  if (::pthread_setschedparam(thread, SCHED_FIFO, &rank) == 0) return;
-  rank.sched_priority = 0;
-  ::pthread_setschedparam(thread, SCHED_OTHER, &rank);
-}
-
-Result<> start_thread(Keeper& self) {
-  pthread_attr_t attributes;
-  ::pthread_attr_init(&attributes);
-  ::pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
-  ::pthread_attr_setstacksize(&attributes, stack_bytes());
-  const SignalsBlocked blocked;
-  pthread_t thread{};
-  errno = ::pthread_create(&thread, &attributes, keep, &self);
-  Result<> started = errno == 0 ? Result<>() : fail_errno("start the library's thread");
-  self.running = started.has_value();
-  if (started) make_way_for(thread);
-  ::pthread_attr_destroy(&attributes);
-  return started;
 }
 
 Result<> make_keeper() {
@@ -174,7 +123,7 @@ Result<std::shared_ptr<DaemonLink>> add_link(const std::filesystem::path& direct
 
 Result<std::shared_ptr<DaemonLink>> link_to(const std::filesystem::path& directory) {
   static const int fork_error =
-      ::pthread_atfork([] { keeper_mutex.lock(); }, [] { keeper_mutex.unlock(); }, leave_parent);
+      ::pthread_atfork([] { keeper_mutex.lock(); }, stay_parent, leave_parent);
   if (fork_error != 0) return fail(PSET_SYSTEM_ERROR, "cannot register a handler for fork");
 
   // The program may change its working directory before the link has to reconnect.
@@ -186,7 +135,8 @@ Result<std::shared_ptr<DaemonLink>> link_to(const std::filesystem::path& directo
     if (auto made = make_keeper(); !made) return tl::unexpected(made.error());
   }
   if (!keeper->running) {
-    if (auto started = start_thread(*keeper); !started) return tl::unexpected(started.error());
+    if (auto started = start_thread(keep, keeper); !started) return tl::unexpected(started.error());
+    keeper->running = true;
   }
   std::shared_ptr<DaemonLink> earlier;
   for (const Keeper::Kept& kept : keeper->links) {

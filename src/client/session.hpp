@@ -29,6 +29,7 @@ struct Session {
   // Until then the replica counts as current, though the daemon restarts or entries are being
   // fetched.
   Time in_touch_until;
+  Time forsaken_at;  // when the daemon last said so
   Replica replica;
   EntryMark mark;   // of the replica's last entry
   Index announced;  // the newest entry known to exist

@@ -7,8 +7,10 @@
 
 #include "daemon/contest_watch.hpp"
 #include "daemon/descriptor_budget.hpp"
+#include "daemon/local_bells.hpp"
 #include "daemon/local_connection.hpp"
 #include "daemon/local_tethers.hpp"
+#include "daemon/missed_end.hpp"
 #include "desk/desk.hpp"
 #include "local/board.hpp"
 #include "local/boot.hpp"
@@ -20,13 +22,13 @@ namespace pset {
 class LocalServer::Server {
  public:
   Server(uv_loop_t* loop, const std::filesystem::path& directory, Node& node, Descriptor listener,
-         BoardWriter board, Descriptor bell)
+         BoardWriter board, const std::optional<Identity>& identity)
       : loop_(loop),
         node_(node),
         desk_(node, kernel()),
         listener_(std::move(listener)),
         board_(std::move(board)),
-        bell_(std::move(bell)),
+        missed_end_(identity),
         tethers_(loop, directory, [this] { desk_.look_again(); }),
         contest_(tethers_.worker(), directory),
         inspector_(loop) {
@@ -53,6 +55,7 @@ class LocalServer::Server {
     desk_.before_flush(now);
     tethers_.tick(now);
     contest_.tick(now);
+    if (missed_end_.look(now, node_, !connections_.empty())) desk_.tell_forsaken();
   }
 
   void after_flush(Time now, const Effects& effects) {
@@ -106,9 +109,10 @@ class LocalServer::Server {
       exhausted_ = errno == EMFILE || errno == ENFILE;
       return;
     }
-    auto connection = LocalConnection::accept(std::move(socket), board_.file(), bell_.get());
-    if (!connection) return;
     const ConnectionId id = last_connection_ = last_connection_.next();
+    auto connection = bells_.join(id).and_then(
+        [&](int bell) { return LocalConnection::accept(std::move(socket), board_.file(), bell); });
+    if (!connection) return bells_.leave(id);
     (*connection)->watch(loop_, [this, id] { readable_.push_back(id); });
     connections_[id] = std::move(*connection);
   }
@@ -228,7 +232,7 @@ class LocalServer::Server {
       if (wake.value_or(false)) answered.push_back(id);
     }
     if ((news && !connections_.empty()) || 2 * answered.size() > connections_.size()) {
-      return ring_bell(bell_.get());
+      return bells_.ring();
     }
     for (const ConnectionId id : answered) {
       if (const LocalConnection* connection = find(id)) connection->wake();
@@ -240,6 +244,7 @@ class LocalServer::Server {
     quota_.closed(id);
     desk_.closed(id);  // it asks how far the connection has read
     connections_.erase(id);
+    bells_.leave(id);
   }
 
   [[nodiscard]] Kernel kernel() {
@@ -271,7 +276,8 @@ class LocalServer::Server {
   Desk desk_;
   Descriptor listener_;
   BoardWriter board_;
-  Descriptor bell_;
+  CommonBells bells_;
+  MissedEnd missed_end_;
   LocalTethers tethers_;
   ContestWatch contest_;
   Worker inspector_;                  // reads /proc
@@ -294,15 +300,14 @@ class LocalServer::Server {
 
 Result<std::unique_ptr<LocalServer>> LocalServer::open(uv_loop_t* loop,
                                                        const std::filesystem::path& directory,
-                                                       Node& node) {
+                                                       Node& node,
+                                                       const std::optional<Identity>& identity) {
   Result<BoardWriter> board = BoardWriter::create();
   if (!board) return tl::unexpected(board.error());
-  Result<Descriptor> bell = create_bell();
-  if (!bell) return tl::unexpected(bell.error());
   Result<Descriptor> listener = listen_at(directory, kClientSocket);
   if (!listener) return tl::unexpected(listener.error());
   return std::make_unique<LocalServer>(std::make_unique<Server>(
-      loop, directory, node, std::move(*listener), std::move(*board), std::move(*bell)));
+      loop, directory, node, std::move(*listener), std::move(*board), identity));
 }
 
 LocalServer::LocalServer(std::unique_ptr<Server> server) : server_(std::move(server)) {}

@@ -9,6 +9,7 @@
 #include "base/descriptor.hpp"
 #include "base/prefetch.hpp"
 #include "node/node.hpp"
+#include "wire/handshake.hpp"
 
 namespace pset {
 
@@ -21,7 +22,8 @@ class LocalServer {
 
   // `node` must outlive the server, and must not have been flushed yet.
   [[nodiscard]] static Result<std::unique_ptr<LocalServer>> open(
-      uv_loop_t* loop, const std::filesystem::path& directory, Node& node);
+      uv_loop_t* loop, const std::filesystem::path& directory, Node& node,
+      const std::optional<Identity>& identity = {});
   explicit LocalServer(std::unique_ptr<Server> server);
   // The loop must run once more, to finish closing handles.
   ~LocalServer();

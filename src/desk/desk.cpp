@@ -288,8 +288,12 @@ void Desk::tell_stuck() {
   std::string bytes = encode(stuck);
   if (bytes == told_stuck_) return;
   told_stuck_ = std::move(bytes);
+  tell_all(stuck);
+}
+
+void Desk::tell_all(const ToClient& message) {
   for (const auto& [id, connection] : connections_) {
-    if (connection.welcomed) replies_.push_back({id, stuck});
+    if (connection.welcomed) replies_.push_back({id, message});
   }
 }
 

@@ -179,7 +179,10 @@ struct Stuck {
   PSET_FIELDS(meetings)
 };
 
-using ToClient =
-    std::variant<Welcome, Farewell, Refused, LatestAnswer, Missed, Recalled, Stuck, Underway>;
+// The other daemons have gone, and the job may have ended unheard. Said again while it is so.
+struct Forsaken {};
+
+using ToClient = std::variant<Welcome, Farewell, Refused, LatestAnswer, Missed, Recalled, Stuck,
+                              Underway, Forsaken>;
 
 }  // namespace pset

@@ -26,6 +26,8 @@ class Tether {
   // Call it for each new daemon, which may have a new file or none yet. Locks on earlier files
   // stay while those have names, since one may be put back.
   void fasten(const std::filesystem::path& directory);
+  // Keeps only the id.
+  [[nodiscard]] Tether hand_over() { return std::move(*this); }
   // After a fork: lets go of the parent's locks without ending them.
   void disown() { files_.clear(); }
 

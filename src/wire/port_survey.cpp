@@ -43,7 +43,7 @@ class PortSurvey::Greeting final : private Stream {
 PortSurvey::PortSurvey(Address self, std::vector<Address> voters) : voters_(std::move(voters)) {
   std::ranges::shuffle(voters_, std::minstd_rand(std::random_device()()));
   voters_.resize(std::min(voters_.size(), kLargestSample));
-  PSET_ASSERT(uv_loop_init(&loop_) == 0);
+  if (uv_loop_init(&loop_) != 0) return;  // without descriptors it finds nothing
   prober_.emplace(&loop_, self, [this, self](const Prober::Answer& answer) {
     if (!round_ || answer.asked < round_->began) return;
     if (!answer.listening || !identity_ || answer.from == self) return count(!answer.listening);
@@ -53,6 +53,7 @@ PortSurvey::PortSurvey(Address self, std::vector<Address> voters) : voters_(std:
 }
 
 PortSurvey::~PortSurvey() {
+  if (!prober_) return;
   prober_.reset();
   greetings_.clear();
   uv_run(&loop_, UV_RUN_DEFAULT);
@@ -65,6 +66,7 @@ void PortSurvey::count(bool refused) {
 }
 
 bool PortSurvey::finds_no_majority() {
+  if (!prober_) return false;
   take_answers();
   const Time now = current_time();
   if (!round_ && now >= next_round_ && !voters_.empty()) {

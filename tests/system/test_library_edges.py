@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import select
 import signal
 import subprocess
 import sys
@@ -39,6 +40,41 @@ int main() {
     std::ifstream("/proc/self/task/" + std::to_string(id) + "/stat") >> state >> state >> state;
   pset_detach(raw);
   checker.join();
+}
+"""
+# Its look at any of pset's files hangs once it has met.
+HUNG_DISK = """
+#include <sys/syscall.h>
+std::atomic<bool> hangs;
+extern "C" int openat(int folder, const char* name, int flags, int mode) {
+  while (hangs && std::string(name).find("_pset.") == 0) pause();
+  return syscall(SYS_openat, folder, name, flags, mode);
+}
+int main() {
+  pset::Process me = pset::Process::attach();
+  me.rebuild("world");
+  hangs = true;
+  do {
+    puts(pset_status_name(pset_latest(me.get(), 1000, nullptr)));
+    fflush(stdout);
+  } while (getchar() != EOF);
+}
+"""
+# Another thread stops in a call, with the library's lock, until the first has its refusal.
+STALLED_THREAD = """
+#include <dlfcn.h>
+thread_local bool stalls;
+std::atomic<bool> stalled;
+extern "C" int pthread_mutex_unlock(pthread_mutex_t* mutex) noexcept {
+  while (stalls) stalled = true, pause();
+  return ((decltype(&pthread_mutex_unlock))dlsym(RTLD_NEXT, "pthread_mutex_unlock"))(mutex);
+}
+int main() {
+  pset::Process me = pset::Process::attach();
+  std::thread other([&] { stalls = true, pset_id(me.get()); });
+  while (!stalled) usleep(1000);
+  pset_latest(me.get(), PSET_FOREVER, nullptr);
+  _exit(0);
 }
 """
 CHECKER = """
@@ -147,6 +183,31 @@ def test_a_process_at_its_file_limit_finds_a_restarted_daemon(make_cluster):
     cluster.kill_daemon(0)
     cluster.restart_daemon(0)
     eventually(lambda: is_served(rank))
+
+
+def test_a_hung_disk_holds_up_no_call_and_no_reconnection(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    rank = cluster.start_rank(0, 0, compiled(cluster.folder, HUNG_DISK, "-rdynamic"), **PIPES)
+
+    def latest():
+        os.write(rank.stdin.fileno(), b".")
+        assert select.select([rank.stdout], [], [], PATIENCE_S)[0]
+        return rank.stdout.readline().strip()
+
+    rank.stdout.readline()
+    cluster.kill_daemon(0)
+    assert latest() == "unreachable"
+    cluster.restart_daemon(0)
+    eventually(lambda: latest() == "ok")
+    assert cluster.version("world") == 1
+
+
+@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="a refusal needs the library's lock")
+def test_a_refusal_waits_for_no_other_thread(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    rank = cluster.start_rank(0, 0, compiled(cluster.folder, STALLED_THREAD, "-rdynamic"))
+    eventually(lambda: cluster.version("world"))
+    assert rank.wait(4) == 0
 
 
 def test_a_process_lets_go_of_a_tether_whose_file_is_gone(make_cluster):

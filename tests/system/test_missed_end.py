@@ -44,6 +44,27 @@ def test_wait_neither_guesses_nor_asks_for_a_requeue_when_nobody_is_left_to_tell
     assert done.returncode == 1 and "may have ended" in done.stderr, done.stderr
 
 
+def test_a_process_stops_waiting_when_nobody_is_left_to_tell(make_cluster):
+    cluster = make_cluster().up(3, '[[set]]\nname = "world"\nranks = "0-1"\n')
+    program = """import pset
+me = pset.attach()
+print(flush=True)
+while True:
+    try:
+        me.rebuild("world")
+    except pset.Unreachable as error:
+        if "may have ended" in str(error):
+            break"""
+    rank = cluster.start_rank(0, 2, [sys.executable, "-c", program], stdout=subprocess.PIPE)
+    rank.stdout.readline()
+    cluster.kill_daemon(2)
+    eventually(lambda: cluster.pset("end", node=0).returncode == 0 or cluster.status(0)["ended"])
+    for node in (0, 1):
+        cluster.kill_daemon(node)
+    cluster.restart_daemon(2)
+    assert rank.wait(90) == 0
+
+
 @pytest.mark.parametrize("in_time", [True, False])
 def test_beside_a_daemon_that_is_back_empty_at_the_end(make_cluster, in_time):
     job = Job(make_cluster(), [1, 2, 3], PSET_JOB="tide").begin()

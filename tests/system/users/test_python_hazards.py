@@ -178,8 +178,7 @@ def test_an_interrupted_meetings_outcome_goes_to_the_next_call(daemon):
     assert run_script(daemon, LOST_OUTCOME).stdout.split() == 3 * ["True"]
 
 
-@pytest.mark.parametrize("count", [128, pytest.param(504, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Linux lets 500 nested epolls watch one bell"))])
+@pytest.mark.parametrize("count", [128, 504])
 def test_every_process_of_a_node_can_use_an_event_loop(daemon, count):
     done = run_script(daemon, CROWD % count)
     assert (done.returncode, done.stdout) == (0, "")

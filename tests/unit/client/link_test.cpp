@@ -71,7 +71,8 @@ TEST_F(LinkTest, NeitherTheKeeperNorALaterCallTakesBackAnAlarmThatHasRung) {
   const CallId call = start(20);
   ASSERT_TRUE(is_readable(kMinuteMs));
   Poller poller = Poller::create().value();
-  std::ignore = link.tend(poller, true);
+  Errands errands{-1};
+  std::ignore = link.tend(poller, errands, true);
   start(int64_t{60} * kMinuteMs);
   EXPECT_TRUE(is_readable(0));
   EXPECT_EQ(await(call), PSET_UNREACHABLE);
@@ -84,12 +85,13 @@ TEST(Link, TakesNoEndForItsOwnBeforeItKnowsWhoAttaches) {
   dir.write("_pset.contested", JobClaim::from_environment().name() + '\n');
   const Descriptor bell = create_bell().value();
   Poller poller = Poller::create().value();
+  Errands errands{-1};
   DaemonLink link(dir.path(), 1, bell.get());
   Member member;
   ASSERT_TRUE(link.open());
-  std::ignore = link.tend(poller, false);
+  std::ignore = link.tend(poller, errands, false);
   link.attach(member, {});
-  std::ignore = link.tend(poller, false);
+  std::ignore = link.tend(poller, errands, false);
   LastTest last;
   const std::optional<Answer> answer = link.test(link.start(member, JoinCall{}, kMinuteMs), last);
   EXPECT_EQ(answer ? answer->status : PSET_PENDING, PSET_BAD_ARGUMENT);

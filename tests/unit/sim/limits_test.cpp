@@ -171,6 +171,22 @@ TEST(MeetingLimit, HoldsWhileADaemonFetchesOnlyTheArchive) {
   EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(home + 1)));
 }
 
+TEST(AProgramsEnd, DoesNotOvertakeTheDeathsOfABurst) {
+  Layout layout = ocean_of(9);
+  layout.sets[0].repair = PSET_REPAIR_SHRINK;
+  Stage stage({.nodes = 3}, layout);
+  const std::vector<Process*> ranks = stage.attach_ranks(9);
+  for (Process* rank : ranks) stage.start(*rank, RebuildCall{"ocean"});
+  stage.run_for(1s);
+  for (Process* rank : std::span(ranks).subspan(1)) {
+    rank->program().kill();
+    stage.run_for(150ms);
+  }
+  ASSERT_GT(stage.call(*ranks[0], LatestCall{}).view->find("ocean")->members.size(), 1U);
+  EXPECT_EQ(stage.call(*ranks[0], EndCall{{.by_program = true}}).status, PSET_OK);
+  EXPECT_EQ(stage.daemon(0).node().directory().concluded().value_or(End()).status, kResultsLost);
+}
+
 TEST(AnOffer, ARebuildThatTimesOutNamesTheMissingRanks) {
   Stage stage({.nodes = 3}, ocean_of(2));
   Process& offering = *stage.attach_ranks(2)[0];
