@@ -6,3 +6,5 @@
 - **Fix.** Only sets that held a lost process are at stake. Any set that the repair changed can mend them, and so can any that has all their members.
 - **Cost.** Each daemon lists the members of the repaired sets that have met.
 - **Test.** `EndAfterALoss.IsMendedByAnOverlappingSetsFirstMeeting`, `BlamesNoSetThatAMemberLeftInTheSameEpoch`, `DoesNotTakeTheSecondOfTwoSparesForAShrink`.
+- **Two more,** by the same tester, both a false 0. One component's meeting mended another's loss of the same epoch, so losses are now grouped by the sets that held them.
+  A lookup of any newer set passed for having seen a shrink. `IsNotMendedByTheMeetingOfAnotherComponentOfTheSameRepair` and `Sequel.AnEndTakesNoLookupOfAnotherSetForTheNewView` failed before.

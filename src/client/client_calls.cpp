@@ -161,7 +161,7 @@ void Client::pursue(OpenCall& open, const SubmissionPointer& submission) {
   submissions_.pursue(submission,
                       open.deadline == kNever ? Duration() : open.deadline - open.started);
   if (std::holds_alternative<EndCall>(open.call))
-    submission->request.seen = attachment.marks.floor();
+    submission->request.seen = attachment.marks.seen(session_.replica.view());
 }
 
 void Client::retry(OpenCall& open, const Submission::Action& action) {

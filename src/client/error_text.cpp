@@ -59,16 +59,16 @@ std::string describe_meeting(const Session& session, const OpenCall& open) {
 Answer describe_delay(const Session& session, const OpenCall& open, Time now) {
   if (session.stage == Session::Stage::kDisconnected) return {PSET_UNREACHABLE, session.trouble};
   const pset_status status = now < open.deadline ? PSET_UNREACHABLE : PSET_TIMED_OUT;
+  if (status == PSET_UNREACHABLE &&
+      (open.meeting_name || std::holds_alternative<WaitCall>(open.call))) {
+    return {status,
+            "the job's other daemons went while this node was out of touch, so it may have ended"};
+  }
   if (session.stage == Session::Stage::kGreeting) {
     return {status, session.job == JobId() ? "the daemon has no job yet; has `pset init` been run?"
                                            : "the daemon has restarted and is still catching up"};
   }
   if (status == PSET_UNREACHABLE) {
-    if (open.meeting_name || std::holds_alternative<WaitCall>(open.call)) {
-      return {
-          status,
-          "the job's other daemons went while this node was out of touch, so it may have ended"};
-    }
     if (now > session.heard + kRecently) return {status, "the daemon does not answer"};
     return {PSET_NO_QUORUM, "no majority of the daemons answered in time"};
   }

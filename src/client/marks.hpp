@@ -36,6 +36,16 @@ class Marks {
   }
   // The epoch of the newest thing given, or skipped to.
   [[nodiscard]] Epoch floor() const { return std::max(floor_, skipped_to_); }
+  // Up to this epoch, it has been given every change of the sets that meet. A lookup shows only
+  // one.
+  [[nodiscard]] Epoch seen(const View& current) const {
+    bool all = true;
+    current.for_each([&](const SetPointer& set) {
+      all &= current.all_meetings(set->id.name) == 0 || newest(set->id.name) == set->id.version;
+    });
+    if (all) return floor_;
+    return view_ ? view_->epoch() : Epoch();
+  }
   // The epoch that follows the last view given.
   [[nodiscard]] Epoch expected() const { return expected_; }
   // The oldest epoch that a wait may give.

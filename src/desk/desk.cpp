@@ -281,6 +281,10 @@ void Desk::dismiss_all(const Error& reason) {
   }
 }
 
+void Desk::tell_forsaken() {
+  for (const auto& [id, connection] : connections_) replies_.push_back({id, Forsaken{}});
+}
+
 void Desk::tell_stuck() {
   if (meetings_.empty() || node_.stuck_meetings().empty()) return;
   const Stuck stuck{meetings_.stuck()};
@@ -288,12 +292,8 @@ void Desk::tell_stuck() {
   std::string bytes = encode(stuck);
   if (bytes == told_stuck_) return;
   told_stuck_ = std::move(bytes);
-  tell_all(stuck);
-}
-
-void Desk::tell_all(const ToClient& message) {
   for (const auto& [id, connection] : connections_) {
-    if (connection.welcomed) replies_.push_back({id, message});
+    if (connection.welcomed) replies_.push_back({id, stuck});
   }
 }
 

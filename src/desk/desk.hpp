@@ -35,7 +35,7 @@ class Desk {
   void look_again() { residents_.look_again(); }
   // While the node's log may be an earlier run's, only that run's own processes are served.
   void keep_strangers_waiting(bool waiting) { strangers_wait_ = waiting; }
-  void tell_forsaken() { tell_all(Forsaken{}); }
+  void tell_forsaken();
   // Its OS process is gone.
   void closed(ConnectionId connection);
 
@@ -79,7 +79,6 @@ class Desk {
   [[nodiscard]] Recalled look_up(const Recall& recall);
   void dismiss_all(const Error& reason);
   void tell_stuck();
-  void tell_all(const ToClient& message);
 
   Node& node_;
   Residents residents_;

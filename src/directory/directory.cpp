@@ -36,11 +36,11 @@ Result<> Directory::apply(Index index, Duration time, const Change& change) {
   if (!change.attached.empty() || !change.outcomes.empty()) last_outcome_ = index;
   if (change.hold) last_hold_ = index;
   note_losses(change, index);
-  auto repair = open_repairs_.find_repair(index, change, view_);
+  auto repairs = open_repairs_.find_repairs(index, change, view_);
   return (change.layout ? apply_layout(*change.layout) : Result<>())
       .and_then([&] { return apply_processes(change, time); })
       .and_then([&] { return apply_sets(change, index); })
-      .map([&] { open_repairs_.apply(change, std::move(repair), view_); })
+      .map([&] { open_repairs_.apply(change, std::move(repairs), view_); })
       .map([&] { apply_values(change); })
       .map([&] { apply_world(index, time, change); })
       .and_then([&] { return apply_controls(change); });

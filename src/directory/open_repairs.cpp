@@ -1,8 +1,10 @@
 #include "directory/open_repairs.hpp"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
+#include "base/lists.hpp"
 #include "directory/holders.hpp"
 
 namespace pset {
@@ -31,6 +33,15 @@ bool has_any(const Members& members, const std::vector<Enlisted>& enlisted) {
   return false;
 }
 
+template <class Test>
+auto once_for_each_name(Test test) {
+  return [test, known = std::map<std::string, bool>()](const std::string& name) mutable {
+    const auto [place, fresh] = known.try_emplace(name);
+    if (fresh) place->second = test(name);
+    return place->second;
+  };
+}
+
 void note_finished(const Runs& processes, RunTable<uint32_t>& finished) {
   if (length(processes) > kMaxProcesses) return;
   for_each_number(processes, [&](uint32_t id) {
@@ -51,32 +62,38 @@ void OpenRepairs::note_loss(Index index, ProcessId member, Cause cause) {
   lost_.push_back({member, cause});
 }
 
-std::optional<OpenRepairs::Repair> OpenRepairs::find_repair(Index index, const Change& change,
-                                                            const View& before) {
-  if (change.sets.empty() || std::exchange(lost_in_, Index()) != index) return std::nullopt;
+std::vector<OpenRepairs::Repair> OpenRepairs::find_repairs(Index index, const Change& change,
+                                                           const View& before) {
+  if (change.sets.empty() || std::exchange(lost_in_, Index()) != index) return {};
   const std::vector<Death> lost = std::exchange(lost_, {});
-  Repair repair;
-  IdSet at_stake;
-  for (const SetChange& changed : change.sets) {
-    repair.changed.push_back(changed.set.name);
-    const SetPointer set = before.find(changed.set.name);
-    if (!set || before.all_meetings(changed.set.name) == 0) continue;
-    const IdSet holders = holders_of(set->members);
-    if (std::ranges::none_of(lost, [&](const Death& one) { return holders.contains(one.process); }))
-      continue;
-    repair.sets.push_back(changed.set.name);
-    at_stake.merge(holders);
+  const auto has_met = [&](const SetChange& one) { return before.all_meetings(one.set.name) != 0; };
+  if (std::ranges::none_of(change.sets, has_met)) return {};
+  std::vector<std::vector<size_t>> sets_of(lost.size());  // as places in change.sets
+  for (size_t place = 0; place < change.sets.size(); ++place) {
+    const SetPointer set = before.find(change.sets[place].set.name);
+    const IdSet holders = set ? holders_of(set->members) : IdSet();
+    for (size_t one = 0; one < lost.size(); ++one) {
+      if (holders.contains(lost[one].process)) sets_of[one].push_back(place);
+    }
   }
-  for (const auto& [process, cause] : lost) {
-    if (at_stake.contains(process))
-      repair.lost.push_back(cause == Cause::kCrashed ? process : ProcessId());
+  std::map<std::vector<size_t>, std::vector<ProcessId>> alike;
+  for (size_t one = 0; one < lost.size(); ++one)
+    alike[sets_of[one]].push_back(lost[one].cause == Cause::kCrashed ? lost[one].process
+                                                                     : ProcessId());
+  std::vector<Repair> repairs;
+  for (auto& [places, processes] : alike) {
+    Repair& repair = repairs.emplace_back(Repair{.lost = std::move(processes)});
+    for (const size_t place : places) {
+      repair.changed.push_back(change.sets[place].set.name);
+      if (has_met(change.sets[place])) repair.sets.push_back(repair.changed.back());
+    }
   }
-  return repair;
+  return repairs;
 }
 
-void OpenRepairs::apply(const Change& change, std::optional<Repair> repair, const View& view) {
+void OpenRepairs::apply(const Change& change, std::vector<Repair> repairs, const View& view) {
   if (change.status) note_finished(change.status->finished, finished_);
-  if (repair) open(*std::move(repair), change, view);
+  open(std::move(repairs), change, view);
   for (const SetChange& changed : change.sets) {
     if (!changed.deleted) continue;
     for (Repair& older : open_) std::erase(older.sets, changed.set.name);
@@ -85,19 +102,27 @@ void OpenRepairs::apply(const Change& change, std::optional<Repair> repair, cons
   std::erase_if(open_, [](const Repair& older) { return older.sets.empty(); });
 }
 
-void OpenRepairs::open(Repair repair, const Change& change, const View& view) {
-  repair.epoch = view.epoch();
-  repair.only_shrank = std::ranges::none_of(repair.sets, [&](const std::string& name) {
+void OpenRepairs::open(std::vector<Repair> repairs, const Change& change, const View& view) {
+  auto is_refilled = once_for_each_name([&](const std::string& name) {
     const SetPointer set = view.find(name);
     return set && (set->members.vacancies() != 0 || has_any(set->members, change.enlisted));
   });
-  const auto same = std::ranges::find_if(open_, [&](const Repair& older) {
-    return older.sets == repair.sets && older.changed == repair.changed;
-  });
-  if (same == open_.end()) return open_.push_back(std::move(repair));
-  same->epoch = repair.epoch;
-  same->only_shrank &= repair.only_shrank;
-  same->lost.insert(same->lost.end(), repair.lost.begin(), repair.lost.end());
+  std::vector<Repair> others;
+  for (Repair& repair : repairs) {
+    repair.epoch = view.epoch();
+    repair.only_shrank = std::ranges::none_of(repair.sets, std::ref(is_refilled));
+    const auto same = std::ranges::find_if(open_, [&](const Repair& older) {
+      return older.sets == repair.sets && older.changed == repair.changed;
+    });
+    if (same == open_.end()) {
+      others.push_back(std::move(repair));
+      continue;
+    }
+    same->epoch = repair.epoch;
+    same->only_shrank &= repair.only_shrank;
+    same->lost.insert(same->lost.end(), repair.lost.begin(), repair.lost.end());
+  }
+  move_onto(open_, others);
 }
 
 // A program meets on one of its overlapping sets, and takes the others from that meeting's view.
@@ -106,18 +131,25 @@ void OpenRepairs::close(const Met& met, const View& view) {
   if (!met.offered) std::erase_if(mendings_, [&](const Mending& old) { return old.set == name; });
   const SetPointer set = met.meeting == 1 ? view.find(name) : nullptr;
   if (!set) return;
-  for (Repair& repair : open_) {
-    const bool was_changed = std::ranges::count(repair.changed, name) != 0;
-    const auto is_mended = [&](const std::string& struck) {
+  const auto compared = [&](auto holds) {
+    return once_for_each_name([&, holds](const std::string& struck) {
       const SetPointer other = view.find(struck);
-      return !other || (was_changed ? !are_apart(other->members, set->members)
-                                    : is_within(other->members, set->members));
-    };
-    if (std::erase_if(repair.sets, is_mended) == 0) continue;
-    mendings_.push_back({name, set->epoch,
-                         met.offered ? std::nullopt : std::optional<Runs>(set->members.runs()),
-                         repair.lost});
+      return !other || holds(other->members, set->members);
+    });
+  };
+  auto overlaps = compared(std::not_fn(are_apart));
+  auto is_covered = compared(is_within);
+  std::vector<ProcessId> lost;
+  for (Repair& repair : open_) {
+    const size_t mended = std::ranges::count(repair.changed, name) != 0
+                              ? std::erase_if(repair.sets, std::ref(overlaps))
+                              : std::erase_if(repair.sets, std::ref(is_covered));
+    if (mended != 0) lost.insert(lost.end(), repair.lost.begin(), repair.lost.end());
   }
+  if (lost.empty()) return;
+  mendings_.push_back({name, set->epoch,
+                       met.offered ? std::nullopt : std::optional<Runs>(set->members.runs()),
+                       std::move(lost)});
 }
 
 std::optional<End> OpenRepairs::loss(const EndCaller& caller, const Runs& unlogged) const {

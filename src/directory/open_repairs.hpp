@@ -14,9 +14,10 @@ namespace pset {
 
 class OpenRepairs {
  public:
+  // Of processes that were in the same sets.
   struct Repair {
     std::vector<std::string> sets;     // that had met, and have lost a member
-    std::vector<std::string> changed;  // all that it changed
+    std::vector<std::string> changed;  // all that held them
     Epoch epoch;
     bool only_shrank = false;
     std::vector<ProcessId> lost;  // 0 for those that were put out, which no exit excuses
@@ -25,11 +26,11 @@ class OpenRepairs {
 
   // A member fails or is put out in this entry, whose next epoch is then its repair.
   void note_loss(Index index, ProcessId member, Cause cause);
-  // The repair that this change is about to make, if any.
-  [[nodiscard]] std::optional<Repair> find_repair(Index index, const Change& change,
-                                                  const View& before);
+  // The repairs that this change is about to make.
+  [[nodiscard]] std::vector<Repair> find_repairs(Index index, const Change& change,
+                                                 const View& before);
   // `view` has the change already.
-  void apply(const Change& change, std::optional<Repair> repair, const View& view);
+  void apply(const Change& change, std::vector<Repair> repairs, const View& view);
 
   // What takes the place of status 0, for that caller of pset_end. One who has seen a set shrink
   // needs no meeting to know that the work is done. A member whose task exited with 0 is not lost.
@@ -45,7 +46,7 @@ class OpenRepairs {
     PSET_FIELDS(set, epoch, members, lost)
   };
 
-  void open(Repair repair, const Change& change, const View& view);
+  void open(std::vector<Repair> repairs, const Change& change, const View& view);
   void close(const Met& met, const View& view);
 
   std::vector<Repair> open_;

@@ -198,6 +198,19 @@ TEST_F(Sequel, ARepeatedEndTellsWhatItsCallerHasSeenSince) {
   EXPECT_EQ(sent<Submit>().at(0).request.seen, Epoch(2));
 }
 
+TEST_F(Sequel, AnEndTakesNoLookupOfAnotherSetForTheNewView) {
+  client.learn(entry(meeting(5)));
+  client.learn(entry(version(2)));
+  client.learn(entry({.sets = {{.set = {"b", Version(1)}, .whole = true, .epoch = Epoch(3)}}}));
+  const auto seen_after = [&](const SetName& set) {
+    EXPECT_EQ(try_once(LookupCall{set}), PSET_OK);
+    start(EndCall{{.reason = set.name}});
+    return sent<Submit>().at(0).request.seen;
+  };
+  EXPECT_EQ(seen_after({"b", Version(1)}), Epoch(1));
+  EXPECT_EQ(seen_after({"a", Version(2)}), Epoch(3));
+}
+
 TEST_F(Sequel, ARepeatedEndIsNotToldOfAFormerIdsEviction) {
   leave_in_doubt(EndCall{});
   evict();

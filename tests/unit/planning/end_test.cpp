@@ -126,6 +126,15 @@ TEST(EndAfterALoss, IsMendedByAnOverlappingSetsFirstMeeting) {
   }
 }
 
+TEST(EndAfterALoss, IsNotMendedByTheMeetingOfAnotherComponentOfTheSameRepair) {
+  Job job(kCoupled, 7);
+  for (const char* name : {"coupled", "ocean"}) meet(job, name);
+  job.kill({2, 6});
+  meet(job, "ocean");
+  ASSERT_EQ(job.view().meetings("ocean"), 1U);
+  EXPECT_EQ(status_after_end(job), kResultsLost);
+}
+
 TEST(EndAfterALoss, DoesNotTakeTheSecondOfTwoSparesForAShrink) {
   Job job(R"(set = [{name = "io", ranks = "0-2"}, {name = "model", ranks = "3-7"}])", 10);
   meet(job, "model");
