@@ -75,7 +75,8 @@ Result<> NodeRunner::read_log(DirectoryLock lock) {
 Result<> NodeRunner::serve_processes() {
   SupervisorServer& supervisors = supervisors_.emplace(
       around_.loop, *node_, [this](ProcessId spare) { return local_->last_read(spare); });
-  auto local = LocalServer::open(around_.loop, around_.options->dir, *node_);
+  auto local =
+      LocalServer::open(around_.loop, around_.options->dir, *node_, around_.options->identity());
   if (!local) return tl::unexpected(local.error());
   local_ = std::move(*local);
   disk_->keep_socket(kClientSocket, std::bind_front(&LocalServer::listen, local_.get()));

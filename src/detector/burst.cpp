@@ -89,7 +89,8 @@ std::optional<std::vector<Death>> Burst::take(Time now, Signs signs) {
     std::erase_if(streaks_, [&](const auto& named) { return now >= named.second.last + quiet_; });
   }
   // A verdict needs no quiet time: a node that failed with it would have been late for a while.
-  const bool all = now >= limit_at() || (signs.judged && !signs.suspects) ||
+  const bool hasty = now < hasty_until_ && (signs.judged || !held_.empty());
+  const bool all = hasty || now >= limit_at() || (signs.judged && !signs.suspects) ||
                    (crowd_ && is_calm(job_, now, signs));
   const auto due = [&](const auto& death) { return is_due(death.second, now, signs); };
   if (!all && (crowd_ || std::ranges::none_of(held_, due))) return std::nullopt;

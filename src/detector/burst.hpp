@@ -27,6 +27,8 @@ class Burst {
   void note_beat(Duration time) { beat_time_ = time; }
   // A repeat of one that is held, or in the round under way, is not a further death.
   void add(Time now, const Death& death);
+  // For one quiet time, no death or verdict waits for others.
+  void hasten(Time now) { hasty_until_ = now + quiet_; }
 
   struct Signs {
     bool judged = false;    // some nodes' members are to be evicted
@@ -72,6 +74,7 @@ class Burst {
   bool crowd_ = false;    // too many are held to look up their sets
   Time oldest_ = kNever;  // when the oldest death that is held came
   Time judged_since_ = kNever;
+  Time hasty_until_ = Time::min();
   Time taken_since_ = kNever;
 };
 

@@ -37,6 +37,8 @@ class Judge {
   void add(Time now, const Testimony& testimony) { evidence_.add(now, testimony); }
   // A daemon's word on one of its processes. It may be repeated.
   void add(Time now, const Death& death);
+  // The job is about to end, and its status depends on the deaths that are known.
+  void hasten(Time now) { burst_.hasten(now); }
 
   // A routine beat goes out.
   void beat(Time now, bool has_quorum);

@@ -158,6 +158,9 @@ void Coordinator::hand_over(Time now) {
     if (!log_.membership().latest().voters().test(request.node)) continue;
     // A change may have waited on its way for longer than its node has lived.
     if (urgency_of(request) != Urgency::kChange) senders.alive.set(request.node);
+    if (const auto* end = std::get_if<End>(&request.action);
+        end && end->by_program && end->status == 0)
+      judge_.hasten(now);
     planner_->submit(std::move(request));
   }
   senders.ailing = senders.alive;  // it does not show that entries reach them
