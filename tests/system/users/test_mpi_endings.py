@@ -114,7 +114,7 @@ def test_a_rank_has_stopped_before_its_successor_begins(play, fault):
 def test_a_rank_has_stopped_before_its_successor_in_an_inner_set_begins(play, monkeypatch):
     monkeypatch.setenv("MEET_ON", "ocean")
     job = play("write", ranks=8, ocean=True)
-    job.await_lines("^in coupled@1", 4)
+    job.await_lines("^in coupled@", 4)
     job.await_spares()
     (job.folder / "stay").touch()
     job.pset("publish", "replace", "ocean", "2", "coupled/4").check_returncode()
