@@ -13,7 +13,10 @@ It is 1.1 s, and 0 for a job on loopback addresses. `pset init` logs it, so all 
 | Bystanders, the rule for watches that missed a return, and greetings | Deleted. They looked for a neighbour that was still in reach, and greetings spoiled those on a port that forwards late |
 | Delete the muting too | No. A flap within a second of the last one flushes the pending request and loses the next, so a node that writes in each is never heard. `test_quick_flaps_in_which_another_program_writes_stop_nobody` shows that |
 
-**Cost.** Off loopback a lost node is repaired 1.1 s later, new ranks start 1.1 s later, and a node that is cut off says `OUT_OF_TOUCH` after 2.1 s. A crash costs the same as before, and so does a refusal.
+Touch first grew only by the wait. A second flap behind a firewall then rolled back 6 of 40 jobs on busy cores: the coordinator stepped down during the silence, and the election came too late.
+So touch has two election timeouts more, and 40 of 40 passed. A later step-down would have held up the majority after a one-way cut.
+
+**Cost.** Off loopback a lost node is repaired 1.1 s later, new ranks start 1.1 s later, and a node that is cut off says `OUT_OF_TOUCH` after 2.9 s, where it took 1. A crash costs the same as before, and so does a refusal.
 `pset init --arp-wait 0s` brings the old times back.
 
 **Left.** That series of flaps with another writer. The node sends no packet for as long as it lasts, just like a dead one.

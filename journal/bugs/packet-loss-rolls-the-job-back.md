@@ -19,5 +19,5 @@
 - **Also,** by a later model tester of the core: 20% loss with 16 of 41 nodes dead, or 1 of 3, and a coordinator with 45% loss. No majority is then heard for a node timeout now and then.
   A node can't tell that from a cut, which it must report by then, so only quicker retries than TCP's could make it rarer.
 - **Cost.** When load sets in, the tree is as quick to look for other paths as a healthy one for 2 s more. One run of `flooded-blackout` with 420 nodes on five cores passed, rebuilt in 4.9 s; it was not compared side by side.
-- **Since.** Off loopback the [ARP wait](../arp-wait.md) makes the span of touch 2.1 s. Forty real daemons with a fan-out of 3 then had no rollback in 90 s at 20% loss, and ten beside them with `--arp-wait 0s`.
-  So the fault stays open without that wait. A simulated job of 500 still rolls back with it, but the simulator repeats nothing that is lost; so many real daemons were not tried.
+- **Since.** Off loopback the [ARP wait](../arp-wait.md) makes the span of touch 2.9 s. At 2.1 s, forty real daemons with a fan-out of 3 had no rollback in 90 s at 20% loss, and ten beside them with `--arp-wait 0s`.
+  So the fault stays open without that wait. A simulated job of 500 still rolled back at 2.1 s, but the simulator repeats nothing that is lost; so many real daemons were not tried.

@@ -10,6 +10,12 @@ constexpr size_t kMostArrears = 64;
 
 }  // namespace
 
+// A coordinator outlasts a ride-through without its majority, but not ARP's retry too. If nobody
+// could succeed it meanwhile, the next candidate stands within two election timeouts.
+Duration Freshness::span() const {
+  return settings_.touch_span() + std::min(settings_.with_arp({}), 2 * settings_.election_timeout);
+}
+
 void Freshness::heard(Time real, const Wave& wave) {
   note_arrival(real, wave);
   if (const auto* beat = std::get_if<Beat>(&wave.question)) {

@@ -27,7 +27,7 @@ class Freshness {
   void flush(Time now, Time real, Index applied);
 
   // Zero until a majority has been heard. The time allows for a daemon that freezes or restarts
-  // now, and is in the past once no majority has been heard for the touch span. A
+  // now, and is in the past once no majority has been heard for its span. A
   // daemon that lacks an entry which ends a version or a process counts as frozen from then on.
   [[nodiscard]] Time until(Time real) const;
   [[nodiscard]] Time deadline(Time real) const { return real < lost_at() ? lost_at() : kNever; }
@@ -49,7 +49,7 @@ class Freshness {
   };
 
   [[nodiscard]] Time lost_at() const { return backed_at_.value_or(Time::min()) + span(); }
-  [[nodiscard]] Duration span() const { return settings_.touch_span(); }
+  [[nodiscard]] Duration span() const;
   void note_arrival(Time real, const Wave& wave);
   void note_upheaval(Index index);
   // The last wave says that a majority was heard then, if it came promptly.

@@ -75,6 +75,7 @@ class CabledJob:
         told = [rank.readline() for rank in select.select(self.ranks, [], [], AFTERMATH_S)[0]]
         outages_s, self.outages_s = self.outages_s, []
         assert not told or max(outages_s) <= RIDE_THROUGH_S, f"the rig overran: {outages_s}"
+        print(*map(self.job.messages, self.job.nodes), sep="\n")
         assert not told, f"ranks were stopped: {told}"
 
 

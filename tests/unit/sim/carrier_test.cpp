@@ -17,10 +17,10 @@ class CarrierLoss : public testing::TestWithParam<std::tuple<uint32_t, bool>> {
     const auto cut = stage.cluster.cut(side, stage.cluster.all_but(side), both_ways);
     stage.cluster.timeline().after(span, [this, cut] { stage.cluster.mend(cut); });
   }
+  static bool is_stopped(Process* rank) {
+    return rank->check({"ocean", Version(1)}) != PSET_STATE_UNCHANGED;
+  }
   bool is_anybody_stopped() {
-    const auto is_stopped = [](Process* rank) {
-      return rank->check({"ocean", Version(1)}) != PSET_STATE_UNCHANGED;
-    };
     const auto lacks_lease = [](const Daemon& daemon) {
       return daemon.node().lease().until <= daemon.now();
     };
@@ -40,6 +40,15 @@ TEST_P(CarrierLoss, AFlapCostsNoRankNoTouchAndNoLease) {
     cut_for(500ms, {node}, true);
     cut_for(500ms + kArpRetry, {node}, false);
     ASSERT_FALSE(stage.eventually([&] { return is_anybody_stopped(); }, 3s)) << flap;
+  }
+}
+
+TEST_P(CarrierLoss, AFlapOfEveryLinkCostsNoTouch) {
+  for (Duration length{}; length <= 500ms; length += 50ms) {
+    stage.run_for(Delay::kRemembered + 1013ms);
+    for (const Machine each : stage.cluster.all_but({})) cut_for(length + kArpRetry, {each}, true);
+    EXPECT_FALSE(stage.eventually([&] { return std::ranges::any_of(ranks, is_stopped); }, 4s))
+        << length / 1ms;
   }
 }
 
