@@ -53,6 +53,9 @@ void InPlace::look_for_latecomers(Time now) {
   const uint64_t bytes = output_.bytes_read();
   const bool has_written = std::exchange(output_bytes_, bytes) != bytes;
   if (has_written && plan_.watch.progress_output) latecomers_.note_progress();
+  // Every node may look, so the looks are rare until the limit is near.
+  if (const auto left = latecomers_.time_left(); left && progress_file_.take_change(now, *left / 2))
+    latecomers_.note_progress();
   const supervision::Notice& notice = supervision_.notice();
   const bool could_run = elapsed <= plan_.policy.longest_nap() && now < leased_until_ &&
                          (has_written || !output_.is_busy());

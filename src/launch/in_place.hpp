@@ -10,6 +10,7 @@
 #include "launch/leavers.hpp"
 #include "launch/membership.hpp"
 #include "launch/output.hpp"
+#include "launch/progress_file.hpp"
 #include "launch/supervisor_link.hpp"
 
 namespace pset::launch {
@@ -62,7 +63,8 @@ class InPlace : public Membership {
   DeadEnds dead_ends_;
   Time next_look_;  // for one
   Latecomers latecomers_;
-  Time counted_;  // for them
+  ProgressFile progress_file_{plan_.watch.progress_file};
+  Time counted_;  // for the latecomers
   Time leased_until_;
   uint64_t output_bytes_ = 0;
 };

@@ -24,4 +24,11 @@ void Latecomers::note_progress() {
   for (Absence& absence : absences_) absence.length = {};
 }
 
+std::optional<Duration> Latecomers::time_left() const {
+  Duration longest{};
+  for (const Absence& absence : absences_) longest = std::max(longest, absence.length);
+  if (longest == Duration()) return std::nullopt;
+  return limit_ - std::min(longest, limit_);
+}
+
 }  // namespace pset::launch

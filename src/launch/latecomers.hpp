@@ -18,6 +18,8 @@ class Latecomers {
   [[nodiscard]] std::optional<uint32_t> pass(Duration elapsed, const std::vector<bool>& awaited,
                                              const ProgressMarks& marks, const RankBoard& board);
   void note_progress();
+  // Until the limit; nothing while no rank is away.
+  [[nodiscard]] std::optional<Duration> time_left() const;
 
  private:
   struct Absence {

@@ -33,35 +33,16 @@ void ProgressSigns::begin(const World& world) {
     marks()[position].nanoseconds = 0;
   // Thousands of nodes would swamp a shared file system.
   watches_file_ = !watch_.progress_file.empty() && world.is_local(0);
-  looks_.clear();
+  file_.drop_looks();
 }
 
 bool ProgressSigns::take(Time now, const Output& output) {
   const auto changes = [](auto& seen, auto value) { return std::exchange(seen, value) != value; };
-  bool any = watches_file_ && take_file_change(now);
+  bool any = watches_file_ && file_.take_change(now);
   any |= watch_.progress_output && changes(seen_bytes_, output.bytes_read());
   for (size_t position = 0; position < seen_marks_.size(); ++position)
     any |= changes(seen_marks_[position], marks()[position].nanoseconds.load());
   return any;
-}
-
-bool ProgressSigns::take_file_change(Time now) {
-  std::optional<FileTime> time;
-  // An answer outdates the looks that began before it.
-  for (size_t count = looks_.size(); count > 0 && !time; --count) {
-    time = looks_[count - 1].take();
-    if (time) looks_.erase(looks_.begin(), looks_.begin() + static_cast<ptrdiff_t>(count));
-  }
-  // A look at a hung mount may never return, though a new mount answers. The pause grows with the
-  // looks that are out, since each holds a thread.
-  if (now >= looked_ + kTickInterval * (1 + std::ssize(looks_) * std::ssize(looks_))) {
-    looked_ = now;
-    looks_.emplace_back().start([file = watch_.progress_file] {
-      std::error_code missing;
-      return std::filesystem::last_write_time(file, missing);
-    });
-  }
-  return time && std::exchange(seen_file_time_, time).value_or(*time) != *time;
 }
 
 std::optional<ProgressSigns::LastCall> ProgressSigns::first_to_stop() const {

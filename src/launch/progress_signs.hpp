@@ -1,9 +1,9 @@
 // The signs of progress that one node can see: pset_progress(), output, and a file's changes.
 #pragma once
 
-#include "launch/errand.hpp"
 #include "launch/output.hpp"
 #include "launch/plan.hpp"
+#include "launch/progress_file.hpp"
 #include "local/mapping.hpp"
 
 namespace pset::launch {
@@ -28,8 +28,6 @@ class ProgressSigns {
   [[nodiscard]] bool is_at_work(size_t position) const;
 
  private:
-  using FileTime = std::filesystem::file_time_type;
-
   struct Memory {
     Descriptor file;
     Mapping mapping;
@@ -40,7 +38,6 @@ class ProgressSigns {
   ProgressSigns(Watch watch, Memory marks, Memory board)
       : watch_(std::move(watch)), marks_(std::move(marks)), board_(std::move(board)) {}
   [[nodiscard]] ProgressMarks& marks() { return marks_.mapping.as<ProgressMarks>(); }
-  [[nodiscard]] bool take_file_change(Time now);
 
   Watch watch_;
   Memory marks_;
@@ -48,9 +45,7 @@ class ProgressSigns {
   std::vector<int64_t> seen_marks_;
   uint64_t seen_bytes_ = 0;
   bool watches_file_ = false;
-  std::vector<Errand<FileTime>> looks_;  // that are out, the oldest first
-  Time looked_;
-  std::optional<FileTime> seen_file_time_;
+  ProgressFile file_{watch_.progress_file};
 };
 
 }  // namespace pset::launch

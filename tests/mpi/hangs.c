@@ -7,7 +7,7 @@
  * dawdle    the same, but only once a fault has interrupted it
  * abort     it calls MPI_Abort instead
  *
- * A rank hangs before its first rebuild if there is a file "late.RANK", or "late". */
+ * A rank hangs before its first rebuild while there is a file "late.RANK", or "late". */
 #include <pset_mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -57,7 +57,7 @@ int main(void) {
   signal(SIGUSR1, note_warning);
   char late[32];
   snprintf(late, sizeof late, "late.%s", getenv("PSET_WORLD_RANK"));
-  if (access(late, F_OK) == 0 || access("late", F_OK) == 0) spin();
+  while (access(late, F_OK) == 0 || access("late", F_OK) == 0) usleep(50000);
   MPI_Comm all = MPI_COMM_NULL;
   pset_result met;
   while (pset_mpi_rebuild(mpi, PSET_NO_VALUE, PSET_FOREVER, &all, &met) == PSET_OK) {

@@ -82,6 +82,17 @@ def test_a_rank_that_hangs_before_its_first_rebuild_is_replaced(start):
     job.await_lines(r"rank 3 .* hung, and did not come")
 
 
+def test_a_progress_file_excuses_a_long_way_to_the_first_rebuild(start):
+    job = start(*LIMIT, "--progress-file", "late", files=["late"])
+    job.await_spares()
+    for _ in range(30):
+        (job.folder / "late").touch()
+        assert "has not ended" in job.pset("wait", "--timeout", "200ms").stderr
+    assert not job.find("hung")
+    (job.folder / "late").unlink()
+    assert holders(job, 1) == FIRST_RANKS
+
+
 def test_a_spare_that_hangs_is_replaced_once_it_is_needed(start):
     holders(job := start(*LIMIT, files=["late.7"]), 1)
     assert "has not ended" in job.pset("wait", "--timeout", "5s").stderr
