@@ -3,6 +3,6 @@
 - **Found by** a model's review, and then staged in a test.
 - **Showed as** status 0 when one of two programs that ran at once failed before `MPI_Init`.
 - **Cause.** Only the order of the reports told helpers from programs, since a parent may be gone when the launcher looks.
-- **Fix.** A process with MPI reports its ancestors. It is the wrapper's if they lead to the rank's first process past no program. Its failure then counts, unless that is by SIGTERM, with which scripts end their monitors.
+- **Fix.** A process with MPI reports its ancestors. It is the wrapper's if they lead to the rank's first process past no program. Its failure counts once the model has exited, unless it is by one of the signals with which scripts end their monitors.
 - **Cost.** Up to 14 reads in `/proc` at each start of a program with MPI.
 - **Test.** `test_a_second_programs_early_failure_counts_while_the_first_runs`, `test_a_first_programs_early_failure_counts_while_the_second_runs`.

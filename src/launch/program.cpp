@@ -44,8 +44,11 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
     note_reaped(exit, sent);
   } else if (report.kind == kReapedUnnamed) {
     note_unnamed(sender, report.value, sent);
-  } else if (report.kind == kSuspectEnded || report.kind == kFileIsMissing) {
-    note_suspect({exit, sent}, report.kind == kFileIsMissing ? Role::kMissing : Role::kSuspect);
+  } else if (report.kind == kFileIsMissing && exit.status != 1) {
+    note_suspect({exit, sent}, Role::kMissing);
+  } else if (report.kind == kSuspectEnded ||
+             (report.kind == kFileIsMissing && !has_called_init())) {
+    note_suspect({exit, sent}, Role::kSuspect);  // status 1 is a redirection's
   }
 }
 

@@ -35,15 +35,21 @@ std::span<const ProcessRecord> last_turn(const RankHistory& rank) {
 
 // A wrapper may start a monitor beside the program, and end it with `kill`.
 bool is_second_program(const ProcessRecord& process) {
+  constexpr std::array kSent{SIGTERM, SIGKILL, SIGINT, SIGHUP};
   return process.is_wrappers && process.end &&
-         process.end->exit.value_or(Exit()).status != status_for(SIGTERM);
+         std::ranges::count(kSent, process.end->exit.value_or(Exit()).status, status_for) == 0;
 }
 
 std::optional<Verdict> first_failure(const RankHistory& rank, const VerdictRules& rules) {
   bool may_be_helper = false;  // of an older process, which may yet call MPI_Init
+  // What has failed beside it may be only a tool, so it may finish its work first.
+  const bool has_running_caller = std::ranges::any_of(rank.processes, [](const ProcessRecord& one) {
+    return is_of_the_world(one) && one.is_awaited();
+  });
   for (const ProcessRecord& process : rank.processes) {
     const bool is_caller = process.role == Role::kCaller;
-    const bool is_program = !(process.stands_aside || may_be_helper) || is_second_program(process);
+    const bool is_program = !(process.stands_aside || may_be_helper) ||
+                            (is_second_program(process) && !has_running_caller);
     const bool counts = is_caller
                             ? is_program || !process.has_wrong_size
                             : is_program && process.role >= Role::kLoading && !rules.trusts_wrapper;

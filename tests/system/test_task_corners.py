@@ -166,3 +166,7 @@ def test_no_end_by_exits_comes_while_a_task_has_yet_to_attach(job):
     assert "waiting" in ender.stderr.readline()
     job.mark("go")
     assert (ender.wait(PATIENCE_S), job.status()) == (0, 0)
+
+
+def test_a_task_without_libpset_may_test_what_is_false(job):
+    assert job.run(TWO, "--", "sh", "-c", "if /bin/false; then :; fi").wait(PATIENCE_S) == 0

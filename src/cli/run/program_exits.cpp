@@ -49,12 +49,7 @@ void ProgramExits::prepare(size_t task, launch::Variables& variables) const {
 bool ProgramExits::collect(const std::vector<launch::Exit>& orphans) {
   const auto reports = reports_.take();
   for (const auto& [sender, report] : reports) hear(sender, report);
-  for (const launch::Exit& exit : orphans) {
-    Process& orphan = processes_[exit.pid];
-    orphan.reaped = exit;
-    if (orphan.task && !orphan.is_tool && !exit.killed)
-      note_command(*orphan.task, exit);  // a kill may be our own
-  }
+  for (const launch::Exit& exit : orphans) processes_[exit.pid].reaped = exit;
   settle_candidates();
   return !reports.empty() || !orphans.empty();
 }
@@ -63,10 +58,8 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
   using enum launch::Report::Kind;
   if (report.kind == kStarted) {
     processes_[sender] = {report.value, ++starts_, true};
-    processes_[sender].task = report.position;
   } else if (report.kind == kMayAttach && report.value == 0) {
     loads_[report.position] -= static_cast<int64_t>(candidates_.erase(sender));
-    processes_[sender].is_tool = true;
   } else if (report.kind == kMayAttach) {
     candidates_[sender] = report.position;
     ++loads_[report.position];
@@ -94,18 +87,9 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     claims_.push_back({report.position,
                        report.child,
                        {.pid = sender, .process = id, .session = std::max(getsid(sender), 0)}});
+  } else if (report.kind == kSuspectEnded || report.kind == kFileIsMissing) {
+    failed_commands_.try_emplace(report.position, launch::Exit::from_wait(0, report.value));
   }
-  if ((report.kind == kReaped && !processes_[report.child].is_tool) ||
-      report.kind == kReapedUnnamed || report.kind == kSuspectEnded ||
-      report.kind == kFileIsMissing)
-    note_command(report.position, launch::Exit::from_wait(0, report.value));
-}
-
-// Scripts end the commands that they no longer need by those two signals.
-void ProgramExits::note_command(size_t task, const launch::Exit& exit) {
-  if (exit.status != 0 && exit.status != launch::status_for(SIGPIPE) &&
-      exit.status != launch::status_for(SIGTERM))
-    failed_commands_.try_emplace(task, exit);
 }
 
 int ProgramExits::stop_of(const supervision::Program& program) const {

@@ -34,7 +34,7 @@ class ProgramExits {
   // has gone too, since that may yet tell.
   [[nodiscard]] bool has_vanished(const supervision::Program& program) const;
   // The first failure among the task's processes that have had libpset, attached or not. If none
-  // has had it, any of them may have been meant to, and so all count.
+  // has had it, a shell's command that could not start counts, and so does its Python's failure.
   [[nodiscard]] std::optional<launch::Exit> first_failure_in(size_t task) const;
   // As has_vanished(), for any of those.
   [[nodiscard]] bool has_any_vanished_in(size_t task) const;
@@ -67,8 +67,6 @@ class ProgramExits {
     bool has_called_exit = false;          // with 0, as libpset says
     std::optional<launch::Exit> foretold;  // by itself
     std::optional<launch::Exit> reaped;
-    std::optional<size_t> task;
-    bool is_tool = false;  // it has said that it is no task's program
     int stopped_by = 0;
     std::set<int> fatal_warnings;
   };
@@ -78,7 +76,6 @@ class ProgramExits {
   };
 
   void hear(pid_t sender, const launch::Report& report);
-  void note_command(size_t task, const launch::Exit& exit);
   void settle_candidates();
   void note_unnamed(pid_t parent, int wait_status);
 

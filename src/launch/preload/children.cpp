@@ -84,7 +84,7 @@ int exec(decltype(&::execve) next, Examine examine, const char* file, char* cons
     if (launch::lacks_manager(linkage, all)) refuse_wrong_world(1);
     tell_of_load(linkage);
     const int result = next(file, words, all);
-    note_failed_exec();
+    note_failed_exec(file);
     return result;
   });
 }

@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "launcher.hpp"
+#include "suspects.hpp"
 
 namespace pset::mend {
 namespace {
@@ -19,6 +20,8 @@ pid_t announced = 0;  // a child after fork has not been
 
 void tell_exit(int status, void* /*argument*/) {
   if (announced == ::getpid()) tell(Report::Kind::kExits, W_EXITCODE(status & 0xff, 0));
+  tell_if_never_started(status & 0xff);
+  tell_if_script_failed(status & 0xff);
 }
 
 [[gnu::constructor]] void announce() {

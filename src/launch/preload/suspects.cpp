@@ -22,11 +22,13 @@ PSET_NEXT(setenv);  // Bash has one of its own, which does not work before its m
 bool is_wrapper = false;  // this process, and it is a shell
 pid_t wrapper = 0;        // and not a child that it has forked
 pid_t failed_to_exec = 0;
+bool may_be_optional =
+    false;             // that file is the system's, as are the tools that only some nodes have
 pid_t complained = 0;  // of a file
 
 bool is_shell(std::string_view name) {
-  constexpr std::array<std::string_view, 8> kShells{"sh",  "bash", "dash", "ash",
-                                                    "ksh", "zsh",  "csh",  "tcsh"};
+  constexpr std::array<std::string_view, 9> kShells{"sh",    "bash", "dash", "ash", "ksh",
+                                                    "ksh93", "zsh",  "csh",  "tcsh"};
   return std::ranges::count(kShells, name) > 0;
 }
 
@@ -92,9 +94,9 @@ bool is_heard() {
 // 0 for other words.
 int status_in(std::string_view complaint) {
   const auto has = [&](std::string_view words) { return complaint.find(words) != complaint.npos; };
-  static bool is_of_hash = false;  // that builtin only asks, as do the next two
+  static bool is_of_hash = false;  // that builtin only asks, as do the next three
   if (std::exchange(is_of_hash, complaint.ends_with(" hash: ")) || has(" type: ") ||
-      has(" whence: "))
+      has(" whence: ") || has(" command: ") || complaint.starts_with('['))
     return 0;
   if (complaint.ends_with(": not found") || complaint.ends_with(": Command not found.\n") ||
       (has(": not found") && (has("]: ") || has(": line "))))
@@ -115,16 +117,28 @@ bool may_lead_to_mpi(const char* command) {
   return launch::examine_command(command, is_or_may_start_mpi);
 }
 
-void note_failed_exec() {
-  if (is_wrapper) failed_to_exec = ::getpid();
+void note_failed_exec(const char* file) {
+  constexpr std::array<std::string_view, 5> kSystem{"/bin/", "/etc/", "/opt/", "/sbin/", "/usr/"};
+  if (!is_wrapper) return;
+  failed_to_exec = ::getpid();
+  may_be_optional = std::ranges::any_of(
+      kSystem, [&](std::string_view folder) { return std::string_view(file).starts_with(folder); });
 }
 
 void tell_if_never_started(int status) {
-  if (failed_to_exec == ::getpid() && never_ran(status)) {
+  const bool is_missing = failed_to_exec == ::getpid() && never_ran(status);
+  if (is_missing && !may_be_optional) {
+    tell(Report::Kind::kLinkedToMpi);  // nothing shows that it is no program
+    tell(Report::Kind::kExits, W_EXITCODE(status, 0));
+  } else if (is_missing || (complained == ::getpid() && status == 1)) {
     tell(Report::Kind::kFileIsMissing, W_EXITCODE(status, 0), ::getppid());
-  } else if (complained == ::getpid() && status == 1) {
-    tell(Report::Kind::kSuspectEnded, W_EXITCODE(status, 0), ::getppid());
   }
+}
+
+void tell_if_script_failed(int status) {
+  if (status != 0 && std::string_view(program_invocation_short_name).starts_with("python") &&
+      has_shell_for_parent())
+    tell(Report::Kind::kSuspectEnded, W_EXITCODE(status, 0));
 }
 
 void tell_if_missing(int wait_status) {
@@ -142,7 +156,8 @@ PSET_EXPORTED char* strerror(int error) noexcept {
 PSET_EXPORTED ssize_t write(int target, const void* bytes, size_t size) {
   if (is_wrapper && target == STDERR_FILENO) {
     if (const int status = status_in({static_cast<const char*>(bytes), size}))
-      tell(Report::Kind::kSuspectEnded, W_EXITCODE(status, 0));
+      tell(status == 1 ? Report::Kind::kFileIsMissing : Report::Kind::kSuspectEnded,
+           W_EXITCODE(status, 0));
   }
   return next_write()(target, bytes, size);
 }

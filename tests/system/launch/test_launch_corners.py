@@ -118,10 +118,11 @@ def test_a_wholly_static_mpi_with_an_emptied_environment_never_runs(start, tmp_p
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="sound jobs try tools in that way")
 @only("mpich")
 @pytest.mark.parametrize("script", [
-    f"no-such-model; {{}} {WHOLE}", f"./model; {{}} {WHOLE}",
+    f"no-such-model; {{}} {WHOLE}", f"/opt/model; {{}} {WHOLE}",
+    "run() {{ {}; }}; run >no/log; echo done",
     f"{sys.executable} -c 'import no_such_module'; echo done",
     f"""{sys.executable} -c 'import os; os.system("no-such-model")'"""],
-    ids=["before-mpi", "file-before-mpi", "script", "python"])
+    ids=["before-mpi", "file-before-mpi", "function", "script", "python"])
 def test_a_model_that_leaves_no_trace_fails_the_job(start, model, script):  # noqa: F811
     assert start(script.format(model)).status() != 0
 

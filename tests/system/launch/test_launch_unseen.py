@@ -37,10 +37,11 @@ def build_static(program, source):
 @pytest.mark.parametrize("starter", ["", "timeout 99"], ids=["shell", "nested"])
 def test_a_second_programs_early_failure_counts_while_the_first_runs(
         start, model, starter):  # noqa: F811
-    world = start(f"""{model} {WHOLE} touch=first$PSET_WORLD_RANK await=second$PSET_WORLD_RANK &
+    world = start(f"""{model} {WHOLE} touch=first$PSET_WORLD_RANK await=second$PSET_WORLD_RANK \
+            say=result &
         until [ -e first$PSET_WORLD_RANK ]; do sleep 0.05; done
         {starter} {model} exit=3; touch second$PSET_WORLD_RANK; wait""")
-    assert world.status() == 3
+    assert world.status() == 3 and "result" in world.output.read_text()
 
 
 @pytest.mark.xfail(reason="it passes for an agent that may stay", match="assert 0 != 0")
@@ -201,7 +202,7 @@ def test_a_program_with_one_handler_for_all_signals_is_warned(start, compile_mpi
 def test_a_warning_goes_to_ksh_only_if_it_is_asked_for(start, tmp_path, flags, trap):  # noqa: F811
     (tmp_path / "script").write_text(f"""trap ': tidy up' EXIT; {trap}
         echo ready; until [ -e {'warned$$' if trap else 'go'} ]; do /bin/sleep 0.05; done""")
-    warn_and_go_on(start(f"exec ksh {tmp_path}/script", *flags))
+    warn_and_go_on(start(f"exec ksh93 {tmp_path}/script", *flags))
 
 
 @only("mpich")
