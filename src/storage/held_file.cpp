@@ -182,6 +182,9 @@ bool HeldFile::is_in_place() const { return named_ && leads_to(path_, file_); }
 
 Result<> HeldFile::put_back(const Descriptor* reader, std::span<const ByteRange> damaged) {
   if (!leads_to(path_, file_)) {
+    // dup3() refuses a number beyond a limit that was lowered since, and must not fail below.
+    if (std::max(file_.get(), reader != nullptr ? reader->get() : 0) >= ::sysconf(_SC_OPEN_MAX))
+      return fail(PSET_SYSTEM_ERROR, "cannot put {} back: too many open files", path_.string());
     Result<> copied = copy_to_draft(file_, path_, damaged).and_then([&](const Descriptor& copy) {
       return write_durably(copy, draft_of(path_), 0, {})
           // What is there keeps its name until the rename, so that a kill leaves one of the two.

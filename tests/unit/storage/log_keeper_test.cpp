@@ -1,6 +1,7 @@
 #include "storage/log_keeper.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include "fixtures.hpp"
 #include "storage/data_directory.hpp"
@@ -74,6 +75,23 @@ TEST_P(KeptLog, AnIdleLogIsPutBackToo) {
   write(1, {"a"});
   EXPECT_EQ(inspect().note, "");
   fs::remove_all(dir_);
+  EXPECT_FALSE(inspect().failure);
+  EXPECT_EQ(found(), Batches{"a"});
+}
+
+TEST_P(KeptLog, ALoweredFileLimitOnlyDelaysThePuttingBack) {
+  std::vector<Descriptor> low(32);
+  for (Descriptor& one : low) one = Descriptor(::open("/", O_PATH | O_CLOEXEC));
+  start();
+  write(1, {"a"});
+  fs::remove(dir_ / "log");
+  rlimit usual{};
+  ::getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit lowered{static_cast<rlim_t>(low.back().get()), usual.rlim_max};
+  low.clear();
+  ::setrlimit(RLIMIT_NOFILE, &lowered);
+  EXPECT_TRUE(inspect().failure);
+  ::setrlimit(RLIMIT_NOFILE, &usual);
   EXPECT_FALSE(inspect().failure);
   EXPECT_EQ(found(), Batches{"a"});
 }
