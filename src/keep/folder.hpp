@@ -51,6 +51,9 @@ using Source = std::function<Result<std::string_view>()>;
 
 // Both return the checksum.
 [[nodiscard]] Result<uint64_t> read_folder(const std::filesystem::path& folder, const Sink& sink);
+[[nodiscard]] inline Result<uint64_t> checksum_folder(const std::filesystem::path& folder) {
+  return read_folder(folder, [](std::string_view /*piece*/) { return Result<>(); });
+}
 // Whether its error shows that files are gone or changed. Otherwise another try may work.
 [[nodiscard]] bool is_damage(const Error& error);
 // Makes the folder. It takes every piece even if it can't write, so the sender can be told why.

@@ -62,8 +62,12 @@ bool Handover::is_awaited() {
 // A launcher says that it is leaving before it asks, so no two count on each other.
 void Handover::start_asking(Address peer, CheckpointId id) {
   if (!asking_.insert(peer).second) return;
+  List list{id};
+  for_each_number(store_.ranks_of(id), [&](uint32_t rank) {
+    if (!safe_.contains({id, rank})) append(list.verify, rank);
+  });
   threads_.spawn([=, this] {
-    const Result<Held> held = ask(settings_.identity, peer, id, threads_.stop_descriptor());
+    const Result<Held> held = ask(settings_.identity, peer, list, threads_.stop_descriptor());
     const std::lock_guard lock(mutex_);
     asking_.erase(peer);
     if (held ? held->leaving : is_refusal(held.error())) gone_.insert(peer);

@@ -19,10 +19,6 @@ namespace fs = std::filesystem;
 // Rank 0's seal waits so long at most for the daemon to say where the log stands.
 constexpr Duration kGlanceLimit = std::chrono::milliseconds(100);
 
-Result<Checksum> checksum_folder(const fs::path& folder) {
-  return read_folder(folder, [](std::string_view /*piece*/) { return Result<>(); });
-}
-
 template <class Value>
 Result<Value> naming(Address peer, const Result<Value>& outcome) {
   if (outcome) return outcome;
@@ -162,7 +158,7 @@ void Runner::on(const Survey& /*survey*/) {
 void Runner::on(const Ask& question) {
   threads_.spawn([=, this] {
     const Result<Held> held = naming(question.peer, ask(settings_.identity, question.peer,
-                                                        question.id, threads_.stop_descriptor()));
+                                                        {question.id}, threads_.stop_descriptor()));
     step([&] {
       machine_.answered(question.peer, held.map([](const Held& all) { return all.ranks; }));
     });
@@ -297,8 +293,9 @@ Result<> Runner::install(const fs::path& draft, const Put& put, Checksum checksu
 void Runner::recall() {
   do {
     const Result<admin::Status> status = declare(settings_);
-    if (status && status->world.set.version >= set_.version)
-      return step([&] { machine_.recalled(last_in(*status)); });
+    if (!status || status->world.set.version < set_.version) continue;
+    glanced_ = status->applied;
+    return step([&] { machine_.recalled(last_in(*status)); });
   } while (threads_.pause());
 }
 
@@ -343,7 +340,8 @@ void Runner::serve_rank(Descriptor socket) {
   Caller caller{std::move(socket), std::move(*listing), cast_.latest(rank)};
   if (rank == 0) {
     const auto status = admin::call(settings_.dir, admin::GetStatus{}, kGlanceLimit);
-    if (status && status->world.set == set_) caller.sealed_at = status->applied;
+    if (status && status->world.set == set_) glanced_ = status->applied;
+    caller.sealed_at = glanced_;
   }
   step([&] {
     const Result<> asked = machine_.seal(rank, request->number);

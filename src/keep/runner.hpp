@@ -105,6 +105,8 @@ class Runner {
   Descriptor bell_;
   std::optional<CheckpointId> restored_;  // it is set before ready_
   std::atomic<bool> ready_ = false;
+  // The last entry that the daemon has shown. A seal that is dated too early only favours the disk.
+  std::atomic<Index> glanced_;
 
   std::mutex mutex_;  // for the rest
   bool stopped_ = false;

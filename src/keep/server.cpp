@@ -55,13 +55,22 @@ void Server::admit(Descriptor socket) {
 void Server::serve(Link& link) {
   const Result<Request> request = link.receive_as<Request>();
   if (!request) return;
-  std::visit(Overloaded{[&](const Get& get) { give(link, get.part); },
-                        [&](const List& list) {
-                          std::ignore = link.send(
-                              encode(Held{store_.ranks_of(list.id), leaving_, store_.committed()}));
-                        },
-                        [&](const auto& /*other*/) { handler_(link, *request); }},
-             *request);
+  std::visit(
+      Overloaded{[&](const Get& get) { give(link, get.part); },
+                 [&](const List& list) {
+                   for_each_number(list.verify, [&](uint32_t rank) { verify({list.id, rank}); });
+                   std::ignore = link.send(
+                       encode(Held{store_.ranks_of(list.id), leaving_, store_.committed()}));
+                 },
+                 [&](const auto& /*other*/) { handler_(link, *request); }},
+      *request);
+}
+
+void Server::verify(const Part& part) {
+  const std::optional<Checksum> known = store_.find(part).checksum;
+  if (!known) return;
+  const Result<Checksum> found = checksum_folder(store_.path_of(part));
+  if (found ? *found != known : is_damage(found.error())) store_.set_checksum(part, std::nullopt);
 }
 
 void Server::give(Link& link, const Part& part) {

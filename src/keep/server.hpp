@@ -29,6 +29,7 @@ class Server {
   void accept_calls();
   void admit(Descriptor socket);
   void serve(Link& link);
+  void verify(const Part& part);
   void give(Link& link, const Part& part);
 
   const Identity identity_;

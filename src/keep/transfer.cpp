@@ -23,10 +23,8 @@ Result<Link> call(const Identity& self, Address peer, const Request& request, in
   });
 }
 
-Result<Held> ask(const Identity& self, Address peer, CheckpointId id, int stop) {
-  return call(self, peer, List{id}, stop).and_then([](Link link) {
-    return link.receive_as<Held>();
-  });
+Result<Held> ask(const Identity& self, Address peer, const List& list, int stop) {
+  return call(self, peer, list, stop).and_then([](Link link) { return link.receive_as<Held>(); });
 }
 
 Result<Checksum> send_folder(Link& link, const std::filesystem::path& folder,

@@ -27,7 +27,8 @@ struct Get {
 // The caller gets a Held.
 struct List {
   CheckpointId id;
-  PSET_FIELDS(id)
+  Runs verify;  // ranks whose files are read first: a rank may have written into them
+  PSET_FIELDS(id, verify)
 };
 
 using Request = std::variant<Put, Get, Message, List>;
@@ -53,7 +54,7 @@ struct Receipt {
 // `stop` is as for a Link.
 [[nodiscard]] Result<Link> call(const Identity& self, Address peer, const Request& request,
                                 int stop);
-[[nodiscard]] Result<Held> ask(const Identity& self, Address peer, CheckpointId id, int stop);
+[[nodiscard]] Result<Held> ask(const Identity& self, Address peer, const List& list, int stop);
 
 // With `known`, files that have changed since it was taken are refused at both ends.
 [[nodiscard]] Result<Checksum> send_folder(Link& link, const std::filesystem::path& folder,

@@ -84,6 +84,12 @@ bool outlives_in_memory(const Bitmap& drained, Observer& observer, const std::st
          !std::ranges::all_of(members_of(*set_in(*view, world)), goes);
 }
 
+std::optional<int64_t> number_in_memory(const admin::Status& status) {
+  const std::optional<MemoryCheckpoint>& memory = status.in_memory;
+  if (!memory || memory->fate != MemoryCheckpoint::Fate::kCommitted) return std::nullopt;
+  return memory->id.number;
+}
+
 }  // namespace
 
 void PlannedMove::add_flags(CLI::App& app) {
@@ -104,12 +110,17 @@ std::optional<AfterCommit> PlannedMove::await_checkpoint(const std::filesystem::
   Observer observer(daemon);
   std::ignore = observer.latest();  // or an old commit could pass for the next
   bool told = false;
-  Index seen = must(admin::call(daemon.dir, admin::GetStatus{})).applied;
+  const admin::Status first = must(admin::call(daemon.dir, admin::GetStatus{}));
+  Index seen = first.applied;
+  // A writer in the background may commit a step on disk that the memory has long passed.
+  std::optional<int64_t> passed = number_in_memory(first);
   const Time deadline = began_ + timeout_;
   for (SetName warned; current_time() < deadline; std::this_thread::sleep_for(kCheckpointPoll)) {
     const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{}));
     const SetName& world = last_world(status);
-    if (index_of(status.on_disk) > seen) return AfterCommit{world};
+    if (index_of(status.on_disk) > seen && status.on_disk->value >= passed)
+      return AfterCommit{world};
+    passed = number_in_memory(status);
     if (status.in_memory && index_of(status.checkpoint) > seen) {
       seen = index_of(status.checkpoint);
       // A commit with a `why` fits no next world.

@@ -208,6 +208,36 @@ def test_a_handover_outlasts_trouble_with_the_daemons(start_job, preload, troubl
     eventually(lambda: not is_running(leaving))
 
 
+def test_a_leaver_does_not_count_on_a_copy_that_a_rank_has_written_into(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 1, "--grace", "10m")
+    job.await_spares(2)
+    job.commit(10)
+    assert job.crash() == restored(10)
+    with open(f"{job.ranks[0]['home']}/last/deep/state", "a") as file:
+        file.write("opened")
+    job.cluster.json("drain", 3)  # so that no new world finds the damage first
+    os.kill(job.world.launcher_pid(1), signal.SIGTERM)
+    job.await_log("coupled@2")
+    time.sleep(2)  # for the launcher to leave, if it would
+    job.cluster.json("drain", "--undo", 3)
+    assert job.next_world() == restored(10)
+
+
+def test_a_later_commit_on_disk_wins_though_the_daemon_was_slow_at_the_seal(start_job, preload):
+    job = start_job(**preload(NO_ROOM))
+    slow = mark(job, 2, "slow")
+    job.cluster.json("hold")
+    daemon = job.cluster.daemon_pid(0)
+    job.order(f"""if [ $PSET_WORLD_RANK != 0 ]; then save 1
+                  else
+                    kill -STOP {daemon}; save 1; kill -CONT {daemon}; pset checkpoint 2; touch done
+                  fi""")
+    eventually((job.cluster.folder / "done").exists)
+    slow.unlink()
+    job.await_log("committed checkpoint 1 in memory")
+    assert job.crash() == 6 * [("none/2", "")]
+
+
 def test_a_launcher_whose_daemon_has_gone_hands_over_the_last_copies(start_job, preload):
     job = start_job("--nodes", 1, "--spare-nodes", 2, "--grace", "10m", **preload(NO_ROOM))
     job.await_spares(12)
@@ -258,6 +288,17 @@ def test_a_planned_move_that_would_lose_the_memory_waits_for_the_disk(start_worl
     job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8; save 9")
     assert mover.wait(PATIENCE_S) == 0
     assert job.next_world(size) == size * [("none/8", "")]
+
+
+def test_a_planned_move_does_not_act_on_a_disk_that_is_behind_the_memory(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, before="trap : USR1")
+    job.await_spares(4)
+    job.commit(10)
+    drain = start_drain(job, "1-2")
+    job.await_log("SIGUSR1")
+    job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8")
+    job.commit(11)
+    assert "waits for one on disk" in drain.stderr.readline()
 
 
 def start_drain(job, nodes):
