@@ -54,8 +54,8 @@ Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock)
 }
 
 void Output::finish() {
-  slots_.clear();
   finishing_ = true;
+  slots_.clear();
   own_errors_ = {};
   if (thread_.joinable()) thread_.join();
 }
@@ -67,7 +67,9 @@ std::string Output::loss() const {
 Result<Output::Outlets> Output::assign(size_t slot, uint32_t rank) {
   Slot& chosen = slots_[slot];
   const std::string label = label_ ? fmt::format("{}: ", rank) : "";
-  const Result<> ready = label == chosen.label ? Result<>() : renew(chosen, label);
+  // A line that a killed rank has left open must not run into its successor's first.
+  const Result<> ready =
+      label == chosen.label && !has_open_line_ ? Result<>() : renew(chosen, label);
   for (const int end : {chosen.output.get(), chosen.errors.get()}) reset_modes(end);
   return ready.map([&] { return Outlets{chosen.output.get(), chosen.errors.get()}; });
 }
@@ -164,11 +166,13 @@ void Output::run() {
           readable ? !take_in(channel) || (finishing && ++channel.last_reads == kReadsToEmpty)
                    : finishing;
       if (ended) channel.source = {};
+      if (ended && channel.is_in_a_line() && !finishing_) channel.buffered += '\n';
       const bool overdue = channel.waited >= kLongestDelay;
       const bool whole = ended || overdue || channel.buffered.size() >= kLongestLineBytes;
       pass_on(channel, whole ? channel.buffered.size() : channel.buffered.rfind('\n') + 1);
       if (!channel.buffered.empty()) patience = std::min(patience, kLongestDelay - channel.waited);
     }
+    has_open_line_ = std::ranges::any_of(channels, &Channel::is_in_a_line);
   }
 }
 

@@ -63,6 +63,10 @@ class Output {
     bool in_line = false;  // some of that line has been written
     int last_reads = 0;    // since finish()
     bool is_own = false;   // the launcher's
+
+    [[nodiscard]] bool is_in_a_line() const {
+      return buffered.empty() ? in_line : buffered.back() != '\n';
+    }
   };
   // The ends that its process writes to.
   struct Slot {
@@ -91,6 +95,7 @@ class Output {
   bool out_of_turn_ = false;  // the lock's holder seems to be stopped
   std::atomic<bool> complained_ = false;
   std::string loss_;  // before it came here
+  std::atomic<bool> has_open_line_ = false;
   std::atomic<bool> busy_ = false;
   std::atomic<uint64_t> bytes_read_ = 0;
   std::vector<Slot> slots_;

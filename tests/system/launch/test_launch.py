@@ -57,6 +57,17 @@ def test_output_that_nobody_reads_holds_up_no_restart(make_cluster):
     assert job.wait(PATIENCE_S) == 3
 
 
+def test_a_killed_ranks_open_line_does_not_run_into_its_successors(make_cluster):
+    cluster = make_cluster()
+    script = '[ $PSET_RESTARTS = 1 ] && exec echo 20 steps; printf "energy 1"; exec sleep 600'
+    job = cluster.start_pset("run", "--mpi", "--label", "--nodes", 1, "--layout",
+                             cluster.layout('[[set]]\nname = "all"\nranks = "0"\n'),
+                             "bash", "-c", script)
+    assert job.stdout.read(len("0: energy 1")) == "0: energy 1"
+    cluster.json("restart")
+    assert job.communicate(timeout=PATIENCE_S)[0] == "\n0: 20 steps\n"
+
+
 def test_lines_that_wait_for_the_reader_keep_their_label_when_a_slots_rank_changes(make_cluster):
     cluster = make_cluster()
     script = f"""cd {cluster.folder}; echo $$ >rank$PSET_WORLD_RANK.$PSET_RESTARTS
