@@ -288,9 +288,10 @@ struct RestartAsked {
 
 struct SignalAsked {
   int32_t signal = 0;
-  std::string set;  // whose ranks get it
-  Runs ranks;       // those, as the world's, in rising order; the coordinator fills this in
-  PSET_FIELDS(signal, set, ranks)
+  std::string set;       // whose ranks get it
+  Runs ranks;            // those, as the world's, in rising order; the coordinator fills this in
+  uint64_t dropped = 0;  // in a WorldState: how many requests just before it are left out
+  PSET_FIELDS(signal, set, ranks, dropped)
 };
 
 // A word to all launchers of a world: see world_state.hpp. It fails with PSET_SUPERSEDED unless

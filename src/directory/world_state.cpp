@@ -6,6 +6,28 @@
 
 namespace pset {
 
+namespace {
+
+// A rank needs only the last request for each signal, so the list is bounded and loses none.
+void add_signal(std::vector<SignalAsked>& signals, SignalAsked asked) {
+  const std::vector<uint32_t> ranks = expand(asked.ranks);
+  uint64_t dropped = 0;
+  for (SignalAsked& earlier : std::exchange(signals, {})) {
+    if (earlier.signal == asked.signal) {
+      std::vector<uint32_t> rest;
+      std::ranges::set_difference(expand(earlier.ranks), ranks, std::back_inserter(rest));
+      earlier.ranks = to_runs(rest);
+    }
+    earlier.dropped += dropped;
+    dropped = earlier.ranks.empty() ? earlier.dropped + 1 : 0;
+    if (dropped == 0) signals.push_back(std::move(earlier));
+  }
+  asked.dropped = dropped;
+  signals.push_back(std::move(asked));
+}
+
+}  // namespace
+
 std::optional<Keep> checkpoint_in(const Change& change) {
   const std::optional<MemoryCheckpoint>& memory = change.in_memory;
   if (!memory || memory->fate != MemoryCheckpoint::Fate::kCommitted) return change.kept;
@@ -39,8 +61,7 @@ void WorldState::apply(Duration time, const Change& change) {
                           [&](const HangInspected&) { inspected.set(change.note->node); },
                           [&](const RestartAsked&) { restart_asked = true; },
                           [&](const SignalAsked& asked) {
-                            if (signals.size() == kKeptSignals) signals.erase(signals.begin());
-                            signals.push_back(asked);
+                            add_signal(signals, asked);
                             ++signal_count;
                           }},
                change.note->what);

@@ -15,8 +15,6 @@ struct HandedCrashes {
 
 // Times are those of entries.
 struct WorldState {
-  static constexpr size_t kKeptSignals = 32;
-
   SetName set;  // the last version of the launchers' set that has met; no name before the first
   uint64_t restarts = 0;
   Duration began_at{};
@@ -28,7 +26,7 @@ struct WorldState {
   Bitmap inspected;
   bool restart_asked = false;
   uint64_t signal_count = 0;
-  std::vector<SignalAsked> signals;   // the last few of those
+  std::vector<SignalAsked> signals;   // of those, each rank's last for each signal
   Duration paused{};                  // as in ProgressSeen
   bool in_place = false;              // its ranks are linked to the MPI library
   uint64_t earlier_signal_count = 0;  // of the world before, for a launcher that looks late

@@ -12,11 +12,13 @@ void AskedWarnings::begin(const World& world) {
 
 std::set<SlotWarning> AskedWarnings::take(const WorldState& state) {
   std::set<SlotWarning> found;
-  const auto take_from = [&](Part& part, uint64_t count, std::span<const SignalAsked> last_few) {
+  const auto take_from = [&](Part& part, uint64_t count, std::span<const SignalAsked> kept) {
     // A daemon that has restarted may be behind the last.
     if (count <= part.taken) return;
-    const uint64_t fresh = count - std::exchange(part.taken, count);
-    for (const SignalAsked& asked : last_few.last(std::min(fresh, last_few.size()))) {
+    const uint64_t taken = std::exchange(part.taken, count);
+    for (size_t at = kept.size(); at > 0 && count > taken; --at) {
+      const SignalAsked& asked = kept[at - 1];
+      count -= std::min(count, asked.dropped + 1);
       const std::vector<uint32_t> ranks = expand(asked.ranks);
       for (const LocalRank& rank : part.ranks) {
         if (is_warning(asked.signal) && std::ranges::binary_search(ranks, rank.rank))

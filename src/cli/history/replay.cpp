@@ -73,9 +73,11 @@ Event event_for(WorldEnd end) {
   return event;
 }
 
-bool is_renewal(const Change& change) {
-  return std::ranges::all_of(change.sets, [](const SetChange& set) {
-    return !set.whole && set.splices.empty() && !set.is_first();
+// Now and then a list is logged whole, though it has not changed.
+bool is_renewal(const Change& change, const View& before) {
+  return std::ranges::all_of(change.sets, [&](const SetChange& set) {
+    const auto old = before.find(set.set.name);
+    return !set.is_first() && (set.whole ? old && old->digest == set.digest : set.splices.empty());
   });
 }
 
@@ -96,9 +98,9 @@ std::string reason_for(const Move& move, const Reserves& reserves) {
 }
 
 // For an epoch with no departure and no publish.
-const char* explain_unasked(const Change& change) {
+const char* explain_unasked(const Change& change, const View& before) {
   if (std::ranges::any_of(change.sets, &SetChange::is_first)) return "formed from the layout";
-  return is_renewal(change) ? "renewed on request" : "spares filled vacant ranks";
+  return is_renewal(change, before) ? "renewed on request" : "spares filled vacant ranks";
 }
 
 std::string explain_exits(const std::vector<RankExit>& exits) {
@@ -229,7 +231,7 @@ std::string Replay::author_of(const Change& change) const {
 }
 
 bool Replay::renews_world(const Change& change) const {
-  return is_renewal(change) && std::ranges::any_of(change.sets, [&](const SetChange& set) {
+  return is_renewal(change, before_) && std::ranges::any_of(change.sets, [&](const SetChange& set) {
            return worlds_.has(set.set.name);
          });
 }
@@ -389,7 +391,8 @@ Event Replay::explain_versions(const Change& change) const {
     event.why = "published";
     event.by = author_of(change);
   } else {
-    event.why = renews_world(change) ? "renewed, to end its MPI world" : explain_unasked(change);
+    event.why =
+        renews_world(change) ? "renewed, to end its MPI world" : explain_unasked(change, before_);
     if (change.author != ProcessId()) event.by = author_of(change);
   }
   return event;

@@ -82,3 +82,28 @@ def test_a_warning_reaches_a_wrapped_program_without_the_library(start_world, mo
     eventually(lambda: world.output.read_text().count("ready") == 6)
     world.cluster.json("signal", "USR1")
     assert world.status() == 0, world.errors.read_text()
+
+
+def test_no_signal_is_lost_among_many_while_a_daemon_restarts(start_world, shell_rank):
+    world = start_world(script=TRAPS + shell_rank)
+    world.ranks()
+    cluster = world.cluster
+    cluster.json("publish", "create", "a", "coupled/4", "create", "b", "coupled/5")
+    cluster.json("signal", "USR2", "a")
+    eventually(lambda: reached(world, 2) == "4")
+    cluster.json("hold")
+    cluster.kill_daemon(2)
+    for name in "a" + 40 * "b":
+        cluster.json("signal", "USR1", name, node=0)
+    cluster.restart_daemon(2)
+    eventually(lambda: set(reached(world, 1)) == {"4", "5"})
+    world.finish()
+    assert reached(world, 2) == "4"
+
+
+def test_the_log_calls_every_restart_a_renewal(start_world):
+    world = start_world()
+    for restarts in range(33):  # so that one list is logged whole
+        world.ranks(restarts)
+        world.cluster.json("restart")
+    assert "spares filled" not in world.cluster.pset("log").stdout
