@@ -21,7 +21,7 @@ namespace pset::mpi {
 // number to a new one, which a late message could then reach.
 class Generation : public std::enable_shared_from_this<Generation> {
  public:
-  // kFinalized: all members have come, but one of them has called MPI_Finalize.
+  // kFinalized: all members have come, but one of them has run MPI_Finalize's callbacks.
   enum class Phase { kCreating, kReady, kFinalized, kFailed, kRevoked };
 
   // Takes the ranks in MPI_COMM_WORLD of all the meeting's members.

@@ -48,6 +48,8 @@ void call_after_idup(MPI_Request (*hook)(MPI_Comm made, MPI_Comm parent, MPI_Req
 void ask_before_freeing(bool (*hook)(MPI_Comm comm), void (*keep)(MPI_Comm comm));
 // Runs their callbacks, newest first, until one fails. Returns MPI's code.
 int delete_attributes(MPI_Comm comm);
+// Whether that has met any attribute of the program's on MPI_COMM_SELF, as in MPI_Finalize.
+bool has_run_last_callbacks();
 // Each request that is open on it adds one.
 int count_references(MPI_Comm comm);
 // As with exit(), it is the code's low byte, but an abort never looks like a success.

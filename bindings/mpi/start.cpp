@@ -77,8 +77,6 @@ void start_mpi() {
   prepare_for_fortran();
 }
 
-bool is_finalized() { return finalized; }
-
 void refuse_world(MPI_Comm comm) {
   if (comm != MPI_COMM_WORLD) return;
   fmt::print(stderr,

@@ -101,8 +101,10 @@ int main(int argc, char** argv) {
   }
   play = argv[1];
   if (getenv("LACKS_INPUT")) return 3;
-  flush_at_finalize("a");
-  flush_at_finalize("b");
+  if (!getenv("NO_CALLBACKS")) {
+    flush_at_finalize("a");
+    flush_at_finalize("b");
+  }
   MPI_Comm all = MPI_COMM_NULL;
   pset_result met;
   while (pset_mpi_rebuild(mpi, PSET_NO_VALUE, PSET_FOREVER, &all, &met) == PSET_OK) {

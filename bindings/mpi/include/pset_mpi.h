@@ -19,7 +19,7 @@ typedef struct pset_mpi pset_mpi;
 /* Takes the place of MPI_Init. It asks for MPI_THREAD_MULTIPLE, makes MPI's errors return, keeps
  * revocations local and ignores SIGPIPE. A message on MPI_COMM_WORLD then ends the job.
  * MPI_Finalize deletes MPI_COMM_SELF's attributes and finishes this rank's sends, with no barrier.
- * If the set meets again after that, pset_mpi_rebuild kills the process, and a spare takes over.
+ * If there were any and the set meets again, pset_mpi_rebuild kills the process.
  *
  * From then on MPI_Abort ends the job with its code, or with 1 for 0. If a fault has struck since
  * this process's last rebuild, it only exits with that, which is a crash like any other. */

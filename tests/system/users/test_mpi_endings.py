@@ -43,6 +43,14 @@ def test_work_that_is_done_again_after_mpi_finalize_is_flushed_too(play):
     assert len(job.find(f"^flushed 'ba' in version {last}$")) == 6
 
 
+def test_ranks_that_finalized_with_nothing_to_flush_live_on(play, monkeypatch):
+    monkeypatch.setenv("NO_CALLBACKS", "1")
+    job = play("finalize_first", repair="shrink")
+    job.await_lines("^flushed '' in version 1$", 5)
+    job.send(3, signal.SIGKILL)
+    assert job.await_exit() == 0 and len(job.find("^flushed '' in version [2-9]$")) == 4
+
+
 @pytest.mark.parametrize("send", ["bsend", "short", "freed", "finalized"])
 def test_a_last_send_arrives_though_its_sender_has_gone_to_meet(play, send):
     job = play(send)
