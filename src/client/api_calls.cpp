@@ -301,6 +301,15 @@ pset_status pset_finish(pset_request* request, pset_result* result) {
   });
 }
 
+// For the Python binding, which sleeps on the descriptor in place of pset_finish.
+extern "C" [[gnu::visibility("default")]] void pset_note_blocking(pset_request* request) {
+  guarded([&] {
+    return check_process(&request->process).map([&] {
+      request->link->note_blocking(request->call);
+    });
+  });
+}
+
 void pset_cancel(pset_request* request) {
   const Uncancellable uncancellable;  // as in pset_detach
   const std::unique_ptr<pset_request> cancelled(request);

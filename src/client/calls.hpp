@@ -125,6 +125,7 @@ struct OpenCall {
   // It waits for no version, and its caller, who checks, has not been told of one. If it gives a
   // new version, that is chance, and no sign that the caller would not stop on an alarm.
   bool casual = false;
+  bool blocking = false;  // its caller sleeps until the answer
   bool deferred = false;  // its next step waits for the client to catch up
 
   // Whether Retries keeps its request.

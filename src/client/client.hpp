@@ -4,6 +4,7 @@
 // After any events or calls, send what flush() returns to the Desk. Flush again by deadline().
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <utility>
@@ -17,8 +18,10 @@ namespace pset {
 
 class Client {
  public:
-  // `seed` must be random: request ids come from it.
-  explicit Client(uint64_t seed) : submissions_(seed) {}
+  // `seed` must be random: request ids come from it. `cpu_time` is that of the OS process.
+  explicit Client(
+      uint64_t seed, std::function<Duration()> cpu_time = [] { return Duration(); })
+      : submissions_(seed), cpu_time_(std::move(cpu_time)) {}
 
   // ---- From the daemon ----
   void connected(TetherId tether = {}, BootId boot = {}, JobId meant = {});
@@ -52,6 +55,7 @@ class Client {
   // The call's answer, which counts as given now and ends the call; or nothing yet.
   [[nodiscard]] std::optional<Answer> poll(Time now, CallId id);
   void cancel(CallId id);
+  void note_blocking(CallId id) { calls_.at(id).blocking = true; }
   // As pset_give_back.
   void take_back(Attachment& attachment, Visit met);
   // A lookup of a current version in one step; null if it needs a LookupCall.
@@ -151,6 +155,7 @@ class Client {
 
   Session session_;
   Submissions submissions_;
+  std::function<Duration()> cpu_time_;
   Gatherings gatherings_;
   Absentees absentees_;
   std::map<CallId, OpenCall> calls_;
@@ -172,6 +177,7 @@ class Client {
   Index hurried_;             // the last entry that it has asked for
   Time held_until_ = kNever;  // asks and publishes, if the last flush kept them back
   Time vigils_due_;
+  Duration cpu_at_last_vigil_{};
   bool fetching_ = false;
   bool moved_ = false;     // open calls may have a next step to take
   bool deferred_ = false;  // one of them waits for the client to catch up

@@ -3,6 +3,11 @@
 #include "directory/offer.hpp"
 
 namespace pset {
+namespace {
+
+constexpr Duration kIdleCpuTime = kVigilInterval / 40;
+
+}  // namespace
 
 void Client::send_vigils(Time now) {
   if (now < vigils_due_ || session_.behind()) return;
@@ -21,7 +26,7 @@ void Client::send_vigils(Time now) {
       const SetPointer set = view.find(rebuild->name);
       if (set && set->members.size() == set->members.vacancies())
         append(vigils[set->id], attachment.id.value);
-    } else if (std::holds_alternative<WaitCall>(open.call) &&
+    } else if (std::holds_alternative<WaitCall>(open.call) && open.blocking &&
                attachment.marks.next() > view.epoch()) {
       view.for_each([&](const SetPointer& set) {
         if (set->members.vacancies() != 0 && set->members.rank_of(attachment.id))
@@ -29,6 +34,10 @@ void Client::send_vigils(Time now) {
       });
     }
   }
+  if (vigils.empty()) return;
+  // Other threads may be at work.
+  const Duration used = cpu_time_();
+  if (used - std::exchange(cpu_at_last_vigil_, used) > kIdleCpuTime) return;
   for (auto& [set, processes] : vigils) send(make_vigil(set, std::move(processes)));
 }
 

@@ -22,7 +22,7 @@ Time deadline_after(Time now, int64_t timeout_ms) {
 DaemonLink::DaemonLink(std::filesystem::path directory, uint64_t seed, int keeper_bell)
     : directory_(std::move(directory)),
       keeper_bell_(keeper_bell),
-      client_(seed),
+      client_(seed, [] { return read_clock(CLOCK_PROCESS_CPUTIME_ID).time_since_epoch(); }),
       tether_(seed),
       connect_at_(kNever) {}
 
@@ -139,6 +139,7 @@ Answer DaemonLink::run(Member& member, Call call, int64_t timeout_ms) {
 }
 
 Answer DaemonLink::await(Lock& lock, Member& member, CallId id) {
+  client_.note_blocking(id);
   for (;;) {
     const Time now = read_clock();
     take_in(now);
@@ -159,6 +160,11 @@ void DaemonLink::cancel(CallId id) {
   const Lock lock(mutex_);
   client_.cancel(id);
   give_out(read_clock());
+}
+
+void DaemonLink::note_blocking(CallId id) {
+  const Lock lock(mutex_);
+  client_.note_blocking(id);
 }
 
 void DaemonLink::take_back(const Member& member, Visit met) {

@@ -72,6 +72,7 @@ class DaemonLink {
   // As start() and finish(), but wakes nobody else.
   [[nodiscard]] Answer run(Member& member, Call call, int64_t timeout_ms);
   void cancel(CallId id);
+  void note_blocking(CallId id);
   void take_back(const Member& member, Visit met);
 
   // Null if it takes a LookupCall.

@@ -98,11 +98,16 @@ def test_a_worker_that_waits_for_a_finished_rank_is_a_stall(job, call):
     assert job.start("wait", "--stall", "1s", "--timeout", "20s").wait(PATIENCE_S) == 75
 
 
-def test_a_wait_beside_a_worker_is_no_stall(job):
+@pytest.mark.parametrize("work", [
+    "until('go')", "while True:\n news = me.wait_start()\n while not news.done():\n"
+    "  time.sleep(0.1)\n  if os.path.exists('go'): sys.exit()",
+    "import threading\nthreading.Thread(target=lambda: list(iter(me.wait, 0)), daemon=True).start()"
+    "\nwhile not os.path.exists('go'): pass\nos._exit(0)"], ids=["plain", "polling", "thread"])
+def test_a_wait_beside_a_worker_is_no_stall(job, work):
     job.up(TWO.replace("0-1", "0-2"))
     meet = "me = pset.attach(); me.rebuild('world')\n"
     job.task("PSET_RANK=1", meet + "while me.wait().view['world'].vacancies < 2: pass")
-    job.task("PSET_RANK=2", meet + "until('go')")
+    job.task("PSET_RANK=2", meet + "import os, time\n" + work)
     assert job.task("PSET_RANK=0", meet).wait(PATIENCE_S) == 0
     waiter = job.start("wait", "--stall", "3s")
     stays(waiter, 7)

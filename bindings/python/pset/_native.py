@@ -86,6 +86,7 @@ publish_start = _start("publish", _handle)
 
 test: Int = _function("test", c_int, _handle, _result)
 cancel: Action = _function("cancel", None, _handle)
+note_blocking: Action = _function("note_blocking", None, _handle)
 give_back: Action = _function("give_back", None, _handle, _result)
 descriptor: Int = _function("descriptor", c_int, _handle)
 acknowledge: Action = _function("acknowledge", None, _handle)

@@ -108,6 +108,7 @@ class Request(Closable, Generic[T]):
     def result(self) -> T:
         """Waits for the outcome. Unlike a wait inside libpset, this one yields to Ctrl-C."""
         if not self.done():
+            _native.note_blocking(self._open())
             self._process._sleep_until(self.done)
         if self._error:
             raise self._error
