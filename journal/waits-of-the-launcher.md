@@ -13,6 +13,7 @@ And a node that holds up its world asks for a spare in its place, and leaves aft
 | Earlier nodes' slots | `agree_on_first_rank` | Half of `startup_limit` |
 | Its daemon, later | `Membership` | `--patience`; status 1 |
 | A majority, whose ports refuse | `PeerWatch` | `--patience`; status 1 |
+| The daemons, under `pset hold` | `Launcher::is_held` | 60 times `--patience`, and then as above |
 | **Any call that blocks its loop** | `Slots::show_life` | The process timeout; spares take over |
 | The others at a meeting | `Slots` | Their eviction, or the job's end |
 | A replaced node's lease | `Machine::release_ranks` | The time in the log |
@@ -45,7 +46,7 @@ What these wait for can still come, and giving up would lose work.
 | It waits for | Who is told |
 | --- | --- |
 | `pset init`, or spares | `pset status`. `pset run` ends the job after its `--patience` |
-| A majority that is silent, while it has no ranks; or anything of the daemons' under `pset hold` | The launcher says so once |
+| A majority that is silent, while it has no ranks | The launcher says so once |
 | Kept files that a live node has, with no spare | The launcher says so once |
 | Running ranks, and those that have left the job | Nobody, without `--progress-limit` |
 | The reader of its output, or the file system of that file | Nobody: the message would go the same way |

@@ -8,3 +8,5 @@
 - **Test.** `test_a_flap_excuses_a_failure_if_it_may_have_hit_the_ranks`.
 - **Left.** Until ranks have connected, and on a node with RDMA, every change counts. MPI may be about to use another network than the daemons, and a flap of
   that looks just like an idle one's. A needless rerun costs less than a lost job.
+- **Found in the fix** by a model tester: a change of the default route excused an abort on one subnet. A route that is wider than an attached subnet no longer
+  counts for it (`[wider-route]`).

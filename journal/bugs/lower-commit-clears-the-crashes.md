@@ -2,6 +2,8 @@
 
 - **Found by** a model tester. Its worlds committed 6, 5, 6 and so on, and crashed.
 - **Cause.** Any other number counted as progress.
-- **Fix.** Only one that is greater than all before it does.
-- **Cost.** After such a fall, crashes count until the program has passed its best number.
-- **Test.** `OnlyAGreaterCheckpointClearsTheCrashes`.
+- **Fix.** Only one that no world has begun from does.
+- **Cost.** One number in memory for each world.
+- **Test.** `OnlyANewCheckpointClearsTheCrashes`.
+- **Found in the fix** by a model tester: asking for a number greater than all before ended a sound job after one rollback
+  (`NewCheckpointsClearTheCrashesAfterARollback`).

@@ -7,3 +7,5 @@
 - **Cost.** One `sh` for each launcher. A signal to the launcher alone reaches the ranks about 0.1 s later.
 - **Test.** `test_a_signal_to_many_processes_reaches_a_rank_once`.
 - **Left.** A sender that takes over 0.1 s from the launcher to that shell still makes two. So does a warning while pset has stopped the ranks.
+- **Found in the fix** by a model tester: `pkill -P` of the launcher reached the shell and no rank, and the signal was lost. The shell is now as deep as the
+  ranks, which takes three processes (`test_a_signal_to_the_launcher_and_its_children_is_passed_on`).

@@ -6,3 +6,5 @@
   another. Asking for a new version at once was rejected: other nodes' ranks have started by then, and most programs never use the port.
 - **Cost.** Two `bind` calls for each world, on one node.
 - **Test.** `test_a_world_whose_root_port_is_taken_gets_another`, `TakenPortsDoNotExcuseAFailureForEver`.
+- **Found in the fix** by a model tester: rank 0's own closed connection kept the port taken, so its failure was excused. After the ranks, only a listener
+  counts (`test_a_ranks_own_closed_connection_on_the_root_port_excuses_no_failure`).

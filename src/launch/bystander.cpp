@@ -7,8 +7,11 @@ namespace {
 constexpr Duration kTimeToSend = std::chrono::milliseconds(90);
 constexpr Duration kLongestWait = std::chrono::seconds(1);
 
-constexpr const char* kScript =
-    R"(exec >&0; for n; do trap "echo $n" $n; done; while :; do read n && echo 0; done)";
+// The shell that reports is as far below the launcher as the ranks are, so that a signal to the
+// launcher's children misses it too. A read fails at a signal, or at the launcher's end.
+constexpr const char* kScript = R"sh(exec >&0; trap : "$@"; (trap : "$@"; (
+for n; do trap "echo $n; had=1" $n; done
+while had=; read n && echo 0 || [ "$had" ]; do :; done); :); :)sh";
 
 }  // namespace
 
@@ -16,7 +19,8 @@ Bystander::Bystander() {
   std::vector<int> signals{SIGHUP, SIGINT, SIGTERM};
   signals.insert(signals.end(), kWarnings.begin(), kWarnings.end());
   Command command{.arguments = {"/bin/sh", "-c", kScript, "bystander"},
-                  .descriptors = {{STDOUT_FILENO, -1}, {STDERR_FILENO, -1}}};
+                  .descriptors = {{STDOUT_FILENO, -1}, {STDERR_FILENO, -1}},
+                  .outlives_us = true};
   for (const int signal : signals) command.arguments.push_back(std::to_string(signal));
   // A shell can't trap what is blocked or ignored at its start.
   command.before_exec = [&] {

@@ -42,16 +42,6 @@ Subnet destination_of(const nlmsghdr& message) {
   return subnet;
 }
 
-// MPI may have another network than the daemons, and only its connections show which.
-bool may_concern_ranks(const std::vector<Subnet>& changed, std::span<const uint32_t> nodes) {
-  const auto is_changed = [&](uint32_t ip) {
-    return std::ranges::any_of(changed, [&](Subnet subnet) { return subnet.holds(ip); });
-  };
-  if (has_fabric() || std::ranges::any_of(nodes, is_changed)) return true;
-  const std::set<uint32_t> used = connected_addresses();
-  return used.empty() || std::ranges::any_of(used, is_changed);
-}
-
 }  // namespace
 
 // An address comes and goes with its routes. Those that go with an interface are not announced.
@@ -86,6 +76,24 @@ bool Interfaces::take_change(std::span<const uint32_t> nodes) {
   if (changed.empty()) return false;
   survey();
   return may_concern_ranks(changed, nodes);
+}
+
+// MPI may have another network than the daemons, and only its connections show which.
+bool Interfaces::may_concern_ranks(const std::vector<Subnet>& changed,
+                                   std::span<const uint32_t> nodes) const {
+  const auto is_changed = [&](uint32_t ip) {
+    uint32_t nearest = 0;  // a wider route carries nothing to a subnet that is attached
+    for (const auto& [index, interface] : interfaces_) {
+      for (const Subnet subnet : interface.subnets) {
+        if (interface.is_running && subnet.holds(ip)) nearest = std::max(nearest, subnet.mask);
+      }
+    }
+    return std::ranges::any_of(
+        changed, [&](Subnet subnet) { return subnet.holds(ip) && subnet.mask >= nearest; });
+  };
+  if (has_fabric() || std::ranges::any_of(nodes, is_changed)) return true;
+  const std::set<uint32_t> used = connected_addresses();
+  return used.empty() || std::ranges::any_of(used, is_changed);
 }
 
 void Interfaces::read(const nlmsghdr& message, std::vector<Subnet>& changed) {

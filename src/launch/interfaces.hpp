@@ -36,6 +36,8 @@ class Interfaces {
   };
 
   void survey();
+  [[nodiscard]] bool may_concern_ranks(const std::vector<Subnet>& changed,
+                                       std::span<const uint32_t> nodes) const;
   // Adds the subnets to which the message changes the way.
   void read(const nlmsghdr& message, std::vector<Subnet>& changed);
 

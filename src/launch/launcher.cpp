@@ -27,6 +27,9 @@ namespace {
 constexpr std::string_view kStranded =
     "most of the job's daemons have gone; it may have ended while this node was out of touch";
 
+// A node that is out of touch would never hear of a hold's release.
+constexpr int kPatiencesOfAHold = 60;
+
 void report_loss(const Output& output, SupervisorLink& supervision) {
   if (std::string why = output.loss(); !why.empty())
     supervision.note_loss({kResultsLost, std::move(why)});
@@ -65,7 +68,7 @@ class Launcher {
       }
       report_loss(output_, supervision_);
       supervision_.serve(current_time());
-      const bool held = supervision_.notice().held;
+      const bool held = is_held();
       membership_->note_hold(held);
       membership_->show_life();
       membership_->serve(current_time());
@@ -153,15 +156,20 @@ class Launcher {
     }
   }
 
+  [[nodiscard]] bool is_held() const {
+    return supervision_.notice().held &&
+           supervision_.out_of_touch_for() / kPatiencesOfAHold <= plan_.patience;
+  }
+
   void serve_outage(Time now) {
-    const bool held = supervision_.notice().held;
+    const bool held = is_held();
     const Duration outage = supervision_.out_of_touch_for();
     if (peers_.is_stranded() && !held && outage != Duration())
       events_.emplace_back(Unfit{fmt::format(kStranded)});
     const bool is_long = outage > plan_.patience + plan_.frozen_limit;
     if (!std::exchange(told_of_outage_, is_long) && is_long) {
       output_.say(fmt::format("this node waits for a majority of the job's daemons{}",
-                              held ? ", without a limit under pset hold" : ""));
+                              held ? ", under pset hold" : ""));
     }
     if (!machine_.must_free_locks() || now < look_for_locks_at_) return;
     look_for_locks_at_ = now + plan_.frozen_limit;
@@ -211,7 +219,7 @@ class Launcher {
       if (auto* tick = std::get_if<Tick>(&events_.front()); tick && !gate_.is_open())
         tick->lease.clear_at = kNever;
       if (auto* gone = std::get_if<RanksGone>(&events_.front()))
-        gone->lacked_port = was_port_taken_ || is_root_port_taken(machine_.world());
+        gone->lacked_port = was_port_taken_ || has_root_port_a_listener(machine_.world());
       const Time now = current_time();
       const Clocks clocks{now, now.time_since_epoch() + supervision_.notice().clock_offset};
       for (Event& event : membership_->interpret(std::move(events_.front()))) {

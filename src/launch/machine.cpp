@@ -82,8 +82,8 @@ void Machine::on(Met& met) {
 
 std::optional<End> Machine::judge(const Met& met) {
   const Ending& least = met.least;
-  const bool progressed = std::exchange(kept_, false) || met.world.checkpoint > greatest_;
-  greatest_ = std::max(greatest_, met.world.checkpoint);
+  const bool is_new = met.world.checkpoint && checkpoints_.insert(*met.world.checkpoint).second;
+  const bool progressed = std::exchange(kept_, false) || is_new;
   if (progressed) crashes_.note_progress();
   if (!met.crashes.empty()) crashes_.inherit(met.crashes);
   if (progressed) retries_.note_progress();

@@ -301,10 +301,10 @@ class Machine {
   bool confirmed_ = false;          // their world, since they were last stopped
   bool has_newcomers_ = false;      // some world has had, and they may still be new
   std::optional<Doubt> doubt_;
-  std::optional<int64_t> greatest_;  // checkpoint that a world has begun with
-  bool in_first_world_ = false;      // of the job, this launcher had a part
-  bool has_run_ = false;             // ranks of an earlier world did, here
-  bool asked_ = false;               // by a signal, to leave
+  std::set<int64_t> checkpoints_;  // that worlds have begun with
+  bool in_first_world_ = false;    // of the job, this launcher had a part
+  bool has_run_ = false;           // ranks of an earlier world did, here
+  bool asked_ = false;             // by a signal, to leave
   bool job_over_ = false;
   bool finishing_ = false;  // the job has succeeded, and ranks may take their time over results
   std::optional<int> exit_status_;  // once the node is leaving

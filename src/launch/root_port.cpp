@@ -2,9 +2,12 @@
 
 #include <netinet/in.h>
 
+#include <regex>
+
 #include "base/address.hpp"
 #include "base/descriptor.hpp"
 #include "base/job_identity.hpp"
+#include "launch/proc_files.hpp"
 
 namespace pset::launch {
 
@@ -27,6 +30,12 @@ bool is_root_port_taken(const World& world) {
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
   return bind(probe.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0 &&
          errno == EADDRINUSE;
+}
+
+bool has_root_port_a_listener(const World& world) {
+  if (!is_root_port_taken(world)) return false;
+  const std::regex listener(fmt::format(":{:04X} 0+:0000 0A ", root_port_of(world).value_or(0)));
+  return std::regex_search(contents_of("/proc/net/tcp") + contents_of("/proc/net/tcp6"), listener);
 }
 
 }  // namespace pset::launch

@@ -10,5 +10,7 @@ namespace pset::launch {
 
 // Whether rank 0 is ours, and could not listen there. Ask only while no rank runs.
 [[nodiscard]] bool is_root_port_taken(const World& world);
+// The same, but only if somebody listens there: the ranks' own closed connections keep it taken.
+[[nodiscard]] bool has_root_port_a_listener(const World& world);
 
 }  // namespace pset::launch

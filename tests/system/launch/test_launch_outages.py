@@ -32,8 +32,9 @@ until [ -e fail ]; do sleep 0.05; done; exit 14"""
     ("link set fast down; link set fast up", False, 0),
     ("link set fast down", True, 0),
     ("link set idle down", True, 14),
-    ("route add 10.8.0.0/24 dev fast", True, 14)],
-    ids=["route", "unseen", "used", "unused", "other-route"])
+    ("route add 10.8.0.0/24 dev fast", True, 14),
+    ("route add default dev idle", True, 14)],
+    ids=["route", "unseen", "used", "unused", "other-route", "wider-route"])
 def test_a_flap_excuses_a_failure_if_it_may_have_hit_the_ranks(make_cluster, request, flap,
                                                                is_connected, status):
     if ran_in_own_network(request, NETWORKS):
@@ -65,6 +66,32 @@ def test_a_world_whose_root_port_is_taken_gets_another(make_cluster, failing):
         (nodes.folder / "fail").touch()
         assert nodes.status_of(1) == 0
     assert "PSET_ROOT_PORT" in nodes.output() and "PSET_ROOT_PORT" in nodes.pset("log")
+
+
+def test_a_ranks_own_closed_connection_on_the_root_port_excuses_no_failure(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all(sys.executable, "-c", """import os, socket
+if os.environ["PSET_WORLD_RANK"] == os.environ["PSET_RESTARTS"] == "0":
+    (server := socket.socket()).bind((os.environ["PSET_ROOT_ADDRESS"],
+                                      int(os.environ["PSET_ROOT_PORT"])))
+    server.listen()
+    client = socket.create_connection(server.getsockname())
+    server.accept()[0].close()
+    exit(3)""")
+    assert nodes.status_of(1) == 3
+
+
+def test_a_launcher_that_never_hears_of_a_release_leaves_in_the_end(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin()
+    nodes.job.await_standing(1)
+    for node in 1, 2:
+        nodes.launch(node, "--patience", "300ms" if node == 1 else "60s", "sh", "-c",
+                     'trap "echo served" URG; echo began; while :; do sleep 0.05; done')
+    nodes.await_words("began", 2)
+    nodes.pset("hold")
+    nodes.pset("signal", "URG")
+    nodes.await_words("served", 2)
+    nodes.job.kill(1)
+    assert nodes.status_of(1) == 1
 
 
 @pytest.mark.parametrize("down", [[1], [1, 2], [1, 2, 3]], ids=["one", "most", "all"])

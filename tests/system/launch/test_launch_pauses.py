@@ -138,6 +138,16 @@ def test_a_signal_to_many_processes_reaches_a_rank_once(start_world, number, nam
     os.kill(rank, signal.SIGKILL)
 
 
+def test_a_signal_to_the_launcher_and_its_children_is_passed_on(start_world):
+    world = start_world(program=[sys.executable, "-uc", COUNTING_RANK],
+                        layout='[[set]]\nname = "all"\nranks = "0"\n')
+    world.ranks(size=1)
+    launcher = world.launcher_pid(0)
+    children = Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split()
+    send([*map(int, children), launcher], signal.SIGUSR1)
+    eventually(lambda: "SIGUSR1" in world.output.read_text())
+
+
 def test_ranks_can_trap_what_the_batch_script_ignores(start_world):
     def ignore():
         for number in signal.SIGUSR1, signal.SIGTERM:

@@ -170,10 +170,21 @@ TEST_F(MachineTest, TakenPortsDoNotExcuseAFailureForEver) {
   EXPECT_EQ(fail(), "end:14");
 }
 
-TEST_F(MachineTest, OnlyAGreaterCheckpointClearsTheCrashes) {
-  checkpoint_ = 6;
+TEST_F(MachineTest, NewCheckpointsClearTheCrashesAfterARollback) {
+  checkpoint_ = 1000;
   begin();
-  for (int count = 1; count < 5; ++count) {
+  for (int number = 1; number < 9; ++number) {
+    checkpoint_ = number;
+    EXPECT_EQ(crash(0, SIGSEGV), "start");
+  }
+}
+
+TEST_F(MachineTest, OnlyANewCheckpointClearsTheCrashes) {
+  checkpoint_ = 5;
+  begin();
+  checkpoint_ = 6;
+  EXPECT_EQ(crash(0, SIGSEGV), "start");
+  for (int count = 1; count < 4; ++count) {
     checkpoint_ = 6 - count % 2;
     EXPECT_EQ(crash(0, SIGSEGV), "start");
   }
