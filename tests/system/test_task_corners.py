@@ -170,3 +170,8 @@ def test_no_end_by_exits_comes_while_a_task_has_yet_to_attach(job):
 
 def test_a_task_without_libpset_may_test_what_is_false(job):
     assert job.run(TWO, "--", "sh", "-c", "if /bin/false; then :; fi").wait(PATIENCE_S) == 0
+
+
+def test_a_programs_own_sigterm_is_no_stop(job):
+    program = python("signal.signal(15, lambda *_: 0); me = pset.attach(); os.killpg(0, 15)")
+    assert job.run(ONE, "--", *program).wait(PATIENCE_S) == 0

@@ -17,7 +17,6 @@ PSET_NEXT(sigaction);
 PSET_NEXT(signal);
 PSET_NEXT(sysv_signal);
 PSET_NEXT(signalfd);
-PSET_NEXT(sigwait);
 PSET_NEXT(sigwaitinfo);
 PSET_NEXT(sigtimedwait);
 
@@ -57,22 +56,34 @@ void doubt_handler(sighandler_t handler) {
 }
 
 // Before it is set, or the launcher could find a library's in /proc and take it for the program's.
-void note_handler(int number, sighandler_t handler) {
+// One that replaces a library's is told of only afterwards, or that one could still get the
+// warning. True for such a one.
+bool note_handler(int number, sighandler_t handler) {
   if (number == SIGILL && is_shell()) doubt_handler(handler);
-  if (!launch::is_warning(number)) return;
+  if (!launch::is_warning(number)) return false;
   Told& last = told[number];
   if (handler == SIG_DFL || handler == SIG_IGN || std::exchange(last.handler, handler) == handler) {
-    return;
+    return false;
   }
   const bool is_mpis =
       std::strstr(library_of(reinterpret_cast<void*>(handler)), "/libmpi") != nullptr;
   // MPICH's calls the handler that it has replaced, and takes nothing from a sigwait().
   if (last.kind == Report::Kind::kAwaitsSignal ||
       (is_mpis && last.kind == Report::Kind::kOwnHandler)) {
-    return;
+    return false;
   }
   const bool is_own = !is_mpis && !only_tidies_up(number, handler);
+  if (is_own && last.kind == Report::Kind::kLibraryHandler) return true;
   tell_of(number, is_own ? Report::Kind::kOwnHandler : Report::Kind::kLibraryHandler);
+  return false;
+}
+
+template <typename Set>
+auto set_and_tell(int number, sighandler_t handler, Set set) {
+  const bool is_due = note_handler(number, handler);
+  const auto result = set();
+  if (is_due) tell_of(number, Report::Kind::kOwnHandler);
+  return result;
 }
 
 const sigset_t* awaited(const sigset_t* signals) {
@@ -85,8 +96,8 @@ const sigset_t* awaited(const sigset_t* signals) {
 }
 
 sighandler_t set_handler(decltype(&::signal) next, int number, sighandler_t handler) {
-  note_handler(number, handler);
-  if (!is_tasks_stop(number)) return next(number, handler);
+  if (!is_tasks_stop(number))
+    return set_and_tell(number, handler, [&] { return next(number, handler); });
   struct sigaction old {};
   struct sigaction action {};
   set_stop_action(next_sigaction(), nullptr, &old);
@@ -96,8 +107,10 @@ sighandler_t set_handler(decltype(&::signal) next, int number, sighandler_t hand
   return old.sa_handler;
 }
 
-int taken(int signal) {
-  tell_if_stopped(signal);
+int taken(int signal, const siginfo_t& found, siginfo_t* info) {
+  if (signal <= 0) return signal;
+  tell_if_stopped(signal, &found);
+  if (info != nullptr) *info = found;
   return signal;
 }
 
@@ -105,9 +118,9 @@ int taken(int signal) {
 
 PSET_EXPORTED int sigaction(int number, const struct sigaction* action,
                             struct sigaction* old) noexcept {
-  if (action != nullptr) note_handler(number, action->sa_handler);
   if (is_tasks_stop(number)) return set_stop_action(next_sigaction(), action, old);
-  return next_sigaction()(number, action, old);
+  return set_and_tell(number, action ? action->sa_handler : SIG_DFL,
+                      [&] { return next_sigaction()(number, action, old); });
 }
 
 PSET_EXPORTED sighandler_t signal(int number, sighandler_t handler) noexcept {
@@ -124,17 +137,22 @@ PSET_EXPORTED int signalfd(int file, const sigset_t* signals, int flags) noexcep
 }
 
 PSET_EXPORTED int sigwait(const sigset_t* signals, int* number) {
-  const int error = next_sigwait()(awaited(signals), number);
-  if (error == 0) taken(*number);
-  return error;
+  siginfo_t found{};
+  while (taken(next_sigwaitinfo()(awaited(signals), &found), found, nullptr) < 0) {
+    if (errno != EINTR) return errno;
+  }
+  *number = found.si_signo;
+  return 0;
 }
 
 PSET_EXPORTED int sigwaitinfo(const sigset_t* signals, siginfo_t* info) {
-  return taken(next_sigwaitinfo()(awaited(signals), info));
+  siginfo_t found{};
+  return taken(next_sigwaitinfo()(awaited(signals), &found), found, info);
 }
 
 PSET_EXPORTED int sigtimedwait(const sigset_t* signals, siginfo_t* info, const timespec* limit) {
-  return taken(next_sigtimedwait()(awaited(signals), info, limit));
+  siginfo_t found{};
+  return taken(next_sigtimedwait()(awaited(signals), &found, limit), found, info);
 }
 
 }  // namespace pset::mend

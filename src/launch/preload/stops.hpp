@@ -7,8 +7,9 @@
 namespace pset::mend {
 
 [[nodiscard]] bool is_tasks_stop(int signal);
-// Tells the supervisor of a signal that this process has taken, if it is that one.
-void tell_if_stopped(int signal);
+// Tells the supervisor of a signal that this process has taken, if it is that one and another
+// process has sent it.
+void tell_if_stopped(int signal, const siginfo_t* info);
 // As sigaction() for that signal. `next` is the C library's.
 int set_stop_action(decltype(&::sigaction) next, const struct sigaction* action,
                     struct sigaction* old);

@@ -210,3 +210,24 @@ def test_a_model_whose_file_was_cut_short_fails_the_job(start, model, tmp_path):
     (tmp_path / "part").write_bytes(model.read_bytes()[:9000])
     (tmp_path / "part").chmod(0o700)
     assert start(f"{tmp_path}/part; echo done", "--max-crashes=1").status() != 0
+
+
+def test_a_warning_waits_until_the_programs_handler_has_replaced_mpichs(
+        start, compile_mpi):  # noqa: F811
+    # The preloaded library closes a socket after each report.
+    program = compile_mpi("mpich", """#include <mpi.h>
+        #include <signal.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        volatile sig_atomic_t warned, is_slow;
+        void note(int number) { warned = number; }
+        int close(int file) { return sleep(2 * is_slow), syscall(SYS_close, file); }
+        int main() {
+          MPI_Init(0, 0);
+          if (write(1, "ready\\n", 6) < 0) return 1;
+          while (access("go", F_OK) != 0) usleep(1000);
+          is_slow = 1, signal(SIGUSR1, note), is_slow = 0;
+          while (!warned) usleep(1000);
+          return MPI_Finalize();
+        }""")
+    warn_and_go_on(start(f"exec {program}"))
