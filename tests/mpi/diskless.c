@@ -34,7 +34,8 @@ struct Inbox {
 static struct Copy state, own[2], buddys[2];
 static struct Inbox inboxes[kInboxes], *inbox;
 static unsigned outbox[kHalo];
-static int rank, size, buddy, version;
+static int rank, size, buddy;
+static unsigned long long version;
 static double met_at;
 
 static double now(void) {
@@ -54,7 +55,7 @@ pset_status pset_rebuild(pset_process* process, const char* name, int64_t value,
 
 static void expect(int holds, const char* otherwise) {
   if (holds) return;
-  printf("WRONG: %s, at rank %d of version %d\n", otherwise, rank, version);
+  printf("WRONG: %s, at rank %d of version %llu\n", otherwise, rank, version);
   exit(3);
 }
 
@@ -189,7 +190,7 @@ static int run(const MPI_Comm* comms, uint32_t id) {
     for (int i = 0; i < 2; ++i) TRY(exchange(turns[state.step % kInterval][i]));
     TRY(advance(comms[kAll]));
     if (state.step != from + 2L * kInterval) continue;
-    printf("version %d: place %d is process %u, rank %s, one of %d, from step %ld at %f %f\n",
+    printf("version %llu: place %d is process %u, rank %s, one of %d, from step %ld at %f %f\n",
            version, rank, id, getenv("PSET_WORLD_RANK"), neighbours, from, met_at, first);
     if (!getenv("TRADE_ONCE_MUTED")) continue;
     while (access("muted", F_OK) != 0) pset_progress(), usleep(10000);
@@ -229,7 +230,7 @@ int main(void) {
     if (status == PSET_NO_QUORUM || status == PSET_UNKNOWN) continue;
     if (status == PSET_EVICTED || status == PSET_ENDED) return 0;
     expect(status == PSET_OK, pset_mpi_error_message());
-    version = (int)pset_set_version(met.set);
+    version = pset_set_version(met.set);
     inbox = &inboxes[turn++ % kInboxes];
     run(comms, pset_id(me));
     memset(inbox, kPoison, sizeof *inbox);
