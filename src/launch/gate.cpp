@@ -13,7 +13,7 @@ void Gate::begin(const World& world, const StartRanks& start, Time now) {
   cancel();
   step_ = Step::kPause;
   paused_until_ = now + start.pause;
-  spares_due_ = std::min(spares_due_, start.awaits_spares ? now + plan_.frozen_limit : now);
+  spares_due_ = std::min(spares_due_, now + plan_.frozen_limit);
   swap_ = {world.set, start.suspicion, start.crashes};
   serve(now);
 }

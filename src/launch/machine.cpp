@@ -76,8 +76,8 @@ void Machine::on(Met& met) {
     effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
                                           to_string(world_.set), world_.size(), cause)});
   }
-  effects_.emplace_back(StartRanks{met.least.status, retries_.pause(), suspicion_.reason(),
-                                   !met.least.lacks_program(), crashes_.pack()});
+  effects_.emplace_back(
+      StartRanks{met.least.status, retries_.pause(), suspicion_.reason(), crashes_.pack()});
 }
 
 std::optional<End> Machine::judge(const Met& met) {
@@ -94,10 +94,7 @@ std::optional<End> Machine::judge(const Met& met) {
   const std::string what = least.explain(met.culprit);
   const Duration lifetime = clocks_.now - started_;
   if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
-  // An old member lacks the program, and so does this spare.
-  const bool is_gone = least.lacks_program() && doubt_;
-  const bool retried =
-      least.is_failure() && !is_gone && retries_.excuses(least, lifetime, clocks_.now);
+  const bool retried = least.is_failure() && retries_.excuses(least, lifetime, clocks_.now);
   const bool crashed = retries_.counts_as_crash(least);
   if (least.is_failure() && !retried && !crashed) return End{least.exit_status(), what};
   // Another node's trouble may be what excuses our failure.
@@ -111,7 +108,6 @@ std::optional<End> Machine::judge(const Met& met) {
   }
   if (crashed || retried)
     suspicion_.note(least.kind != Kind::kHung && world_.is_local(least.rank), lifetime);
-  if (retried && least.lacks_program() && world_.is_local(least.rank)) suspicion_.note_no_start();
   if (!crashed) return std::nullopt;
   if (!crashes_.note(least, lifetime) || retried) return std::nullopt;
   return End{least.exit_status(), crashes_.explain(what)};

@@ -124,7 +124,6 @@ struct StartRanks {
   int last_status = 0;           // of the rank that all nodes blame for the last world's end
   Duration pause{};              // before they may be released
   std::string suspicion;         // why this node should give way to a spare, if it should
-  bool awaits_spares = true;     // for that, if the job has only just begun
   std::vector<int64_t> crashes;  // for that spare: see Crashes::pack()
 };
 

@@ -1,7 +1,6 @@
 #include "launch/retries.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "launch/crashes.hpp"
 
@@ -30,7 +29,6 @@ void Retries::note_fault() {
 
 void Retries::note_progress() {
   follows_fault_ = false;
-  lacked_program_ = false;
   renewals_ = 0;
   first_failure_.reset();
   pause_ = {};
@@ -40,8 +38,7 @@ bool Retries::excuses(const Ending& failure, Duration lifetime, Time now) {
   if (lifetime >= Crashes::kLongLife) note_progress();
   if (!first_failure_) first_failure_ = now;
   pause_ = std::clamp(2 * pause_, kFirstPause, kLongestPause);
-  // No wait brings a program back, but a spare in that node's place may have it.
-  if (failure.lacks_program() && std::exchange(lacked_program_, true)) return false;
+  if (failure.lacks_program()) return false;
   return follows_fault_ && is_own_status(failure) && now - *first_failure_ < policy_.limit;
 }
 

@@ -32,7 +32,6 @@ class Retries {
  private:
   RetryPolicy policy_;
   bool follows_fault_ = false;
-  bool lacked_program_ = false;
   uint32_t renewals_ = 0;  // of the limit, by faults since the last progress
   std::optional<Time> first_failure_;
   Duration pause_{};

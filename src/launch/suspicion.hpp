@@ -16,19 +16,13 @@ class Suspicion {
 
   // A crash, or a failure that is tried again, has ended a world after `lifetime`.
   void note(bool here, Duration lifetime) {
-    lacks_program_ = false;
     if (here) ++crashes_;
     if (!here && lifetime >= Crashes::kLongLife) clear();
   }
-  void note_no_start() { lacks_program_ = true; }
-  void clear() {
-    crashes_ = 0;
-    lacks_program_ = false;
-  }
+  void clear() { crashes_ = 0; }
 
   // Why the node should be swapped; empty if it should not.
   [[nodiscard]] std::string reason() const {
-    if (lacks_program_) return "its program can't start";
     if (crashes_ < limit_) return "";
     return fmt::format("{} crashes or hangs began there with no checkpoint between", crashes_);
   }
@@ -36,7 +30,6 @@ class Suspicion {
  private:
   uint32_t limit_;
   uint32_t crashes_ = 0;
-  bool lacks_program_ = false;
 };
 
 }  // namespace pset::launch

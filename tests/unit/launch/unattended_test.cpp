@@ -118,7 +118,6 @@ TEST(Retries, OnlyAFailureSoonAfterAFaultIsExcused) {
   retries.note_progress();
   EXPECT_FALSE(retries.excuses(kFailure, 1s, {}));
   retries.note_fault();
-  EXPECT_TRUE(retries.excuses({Kind::kExited, 0, 127}, 1s, {}));
   EXPECT_FALSE(retries.excuses({Kind::kExited, 0, 127}, 1s, {}));
   EXPECT_FALSE(retries.excuses({Kind::kAborted, 0, 0}, 1s, {}));
   EXPECT_FALSE(retries.excuses({Kind::kUnfinalized, 0, 1}, 1s, {}));
