@@ -255,7 +255,7 @@ try:
     while not os.path.exists("go"):
         open(f"met-{met.set.version}-{me.id}", "w").close()
         time.sleep(0.05)
-        if me.check(met.set) is not pset.State.UNCHANGED:
+        if me.check(met.set) is not pset.State.UNCHANGED and not os.path.exists("go"):
             met = me.rebuild("coupled")
     me.leave()
 except pset.Ended:
