@@ -70,6 +70,8 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
 
 void note_refusal(const std::filesystem::path& dir, const Error& error) {
   if (error.status != PSET_CONFLICT || is_contested(dir)) return;
+  // A local cluster has addresses of its own, so this daemon can't be a second job's.
+  if (id_of(dir / ".." / kClusterLockName)) return;
   if (const Result<Descriptor> folder = open_own_folder(dir))
     std::ignore = open_in(*folder, kRefusedName, O_WRONLY | O_CREAT);
 }

@@ -44,11 +44,17 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
     note_reaped(exit, sent);
   } else if (report.kind == kReapedUnnamed) {
     note_unnamed(sender, report.value, sent);
-  } else if (report.kind == kFileIsMissing && exit.status != 1) {
-    note_suspect({exit, sent}, Role::kMissing);
   } else if (report.kind == kSuspectEnded ||
-             (report.kind == kFileIsMissing && !has_called_init())) {
-    note_suspect({exit, sent}, Role::kSuspect);  // status 1 is a redirection's
+             (report.kind == kCannotRedirect && !has_called_init())) {
+    note_suspect({exit, sent});
+  }
+}
+
+// A group's members may be gone before we can ask who they were.
+void RankProgram::note_kill(pid_t target, bool is_ours) {
+  if (is_ours) last_killed_ = target;
+  for (ProcessRecord& process : history_.processes) {
+    if (!process.end && (target <= 0 || target == process.pid)) process.is_dismissed = true;
   }
 }
 
@@ -82,6 +88,7 @@ ProcessRecord* RankProgram::introduce(pid_t pid, Role role, bool is_wrappers) {
   }
   if (is_new) {
     record = &history_.processes.emplace_back(ProcessRecord{pid});
+    record->is_dismissed = pid == last_killed_;
     watches_[pid] = {open_pidfd(pid)};
   }
   record->role = std::max(record->role, role);
@@ -121,16 +128,15 @@ void RankProgram::note_unknown_caller() {
   history_.has_static_mpi = false;
 }
 
-void RankProgram::note_suspect(const Death& death, Role role) {
+void RankProgram::note_suspect(const Death& death) {
   auto& all = history_.processes;
   const pid_t sender = death.exit.value_or(Exit()).pid;
   if (has_running_caller()) {
     if (sender != history_.first) monitor_ = sender;
     return;
   }
-  if (sender == monitor_ || (!all.empty() && all.back().pid == 0 && all.back().role >= role))
-    return;
-  all.push_back({0, role, death});
+  if (sender == monitor_ || (!all.empty() && all.back().pid == 0)) return;
+  all.push_back({0, Role::kSuspect, death});
 }
 
 // It can be a program only if that has gone without a word. One that has the preloaded library

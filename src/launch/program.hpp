@@ -25,6 +25,8 @@ class RankProgram {
   void hear(pid_t sender, const Report& report, Time sent);
   // Of any process; it may be another rank's.
   void note_reaped(const Exit& exit, Time now);
+  // A process of this rank, or else of another, sends SIGKILL. `target` is as kill() takes it.
+  void note_kill(pid_t target, bool is_ours);
   void note_first(pid_t pid) { history_.first = pid; }
   void note_first_end(const Exit& exit, Time now);
   // Of one that was seen before any call of MPI_Init. The word may come after its own call.
@@ -60,7 +62,7 @@ class RankProgram {
   ProcessRecord* introduce(pid_t pid, Role role, bool is_wrappers = false);
   void note_caller(pid_t pid);
   // The id in `death` is that of the shell, or of the failed script.
-  void note_suspect(const Death& death, Role role);
+  void note_suspect(const Death& death);
   void note_unnamed(pid_t parent, int wait_status, Time now);
   void note_end(pid_t pid, const std::optional<Exit>& exit, Time now);
   void drop_helpers_of(pid_t caller);
@@ -69,6 +71,7 @@ class RankProgram {
   RankHistory history_;
   std::map<pid_t, Watch> watches_;
   std::pair<pid_t, Time> last_failure_;  // of a process that has no record
+  pid_t last_killed_ = 0;                // it can still tell of its start before the signal comes
   pid_t monitor_ = 0;  // a shell that has missed a command beside a running caller
 };
 

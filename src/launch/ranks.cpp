@@ -150,7 +150,7 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent) {
   const bool introduces = report.kind <= Report::Kind::kCallsInit;
   const bool adds = report.kind == Report::Kind::kLoadsMpi ||
                     report.kind == Report::Kind::kSuspectEnded ||
-                    report.kind == Report::Kind::kFileIsMissing;
+                    report.kind == Report::Kind::kCannotRedirect;
   if ((introduces || adds) && killing_ && !rank.is_spared) return;
   if (introduces && !plan_.warn_wrapper && !rank.program.runs() &&
       !rank.program.has_called_init()) {
@@ -163,8 +163,13 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent) {
   if (report.kind == Report::Kind::kAborts) rank.aborted = sent;
   rank.program.hear(sender, report, sent);
   if (report.kind <= Report::Kind::kExecs) rank.warnings.hear(sender, report);
-  if (report.kind == Report::Kind::kSharedHandler && !plan_.warn_wrapper)
-    rank.warnings.hear(sender, {Report::Kind::kLibraryHandler, report.value});
+  if (report.kind == Report::Kind::kSharedHandler) {
+    rank.warnings.hear(
+        sender, {plan_.warn_wrapper ? Report::Kind::kOwnHandler : report.kind, report.value});
+  }
+  if (report.kind != Report::Kind::kKills) return;
+  // One rank's pkill ends the monitors of all.
+  for (Rank& any : ranks_) any.program.note_kill(report.child, &any == &rank);
 }
 
 void Ranks::note_start(const RankStarted& started) {

@@ -142,7 +142,8 @@ class Ranks {
   bool stopped_ = false;
   bool killing_ = false;
   bool dismissed_ = false;
-  bool has_advised_ = false;  // to give --trust-wrapper
+  bool has_advised_ = false;   // to give --trust-wrapper
+  bool has_withheld_ = false;  // a warning, and said so
   bool has_seen_program_ = false;
   bool lacks_library_ = false;  // some script has run without the preloaded one
   std::string_view doubt_;

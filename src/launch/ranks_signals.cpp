@@ -75,6 +75,8 @@ void Ranks::give_warnings(Rank& rank) {
                                rank.program.history().mpi.stage != Stage::kUnknown)) {
     rank.warnings.give({rank.pid}, true, catch_up);
   }
+  if (rank.warnings.has_withheld() && !std::exchange(has_withheld_, true))
+    output_.say(kWithheldWarning);
 }
 
 void Ranks::kill_living() {

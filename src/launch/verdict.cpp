@@ -33,11 +33,14 @@ std::span<const ProcessRecord> last_turn(const RankHistory& rank) {
   return std::span(rank.processes).subspan(start);
 }
 
-// A wrapper may start a monitor beside the program, and end it with `kill`.
-bool is_second_program(const ProcessRecord& process) {
-  constexpr std::array kSent{SIGTERM, SIGKILL, SIGINT, SIGHUP};
-  return process.is_wrappers && process.end &&
-         std::ranges::count(kSent, process.end->exit.value_or(Exit()).status, status_for) == 0;
+// A wrapper may start a monitor beside the program, and end it with `kill` or leave it behind.
+bool is_second_program(const ProcessRecord& process, const RankHistory& rank) {
+  if (!process.is_wrappers || !process.end) return false;
+  const int status = process.end->exit.value_or(Exit()).status;
+  if (status == status_for(SIGKILL))
+    return !process.is_dismissed && (!rank.first_end || process.end->time < rank.first_end->time);
+  constexpr std::array kRequests{SIGTERM, SIGINT, SIGHUP};
+  return std::ranges::count(kRequests, status, status_for) == 0;
 }
 
 std::optional<Verdict> first_failure(const RankHistory& rank, const VerdictRules& rules) {
@@ -49,7 +52,7 @@ std::optional<Verdict> first_failure(const RankHistory& rank, const VerdictRules
   for (const ProcessRecord& process : rank.processes) {
     const bool is_caller = process.role == Role::kCaller;
     const bool is_program = !(process.stands_aside || may_be_helper) ||
-                            (is_second_program(process) && !has_running_caller);
+                            (is_second_program(process, rank) && !has_running_caller);
     const bool counts = is_caller
                             ? is_program || !process.has_wrong_size
                             : is_program && process.role >= Role::kLoading && !rules.trusts_wrapper;
@@ -99,7 +102,7 @@ Verdict weigh_evidence(const RankHistory& rank, const VerdictRules& rules, const
   // Scripts try tools that are missing, so a later MPI_Init clears a suspect.
   for (const ProcessRecord& process : last_turn(rank)) {
     if (rules.trusts_wrapper || !process.end || process.stands_aside) continue;
-    if ((process.role == Role::kLinked && !process.end->exit) || process.role == Role::kMissing ||
+    if ((process.role == Role::kLinked && !process.end->exit) ||
         (process.role == Role::kSuspect && !first.has_failed()))
       return verdict_for(*process.end, true);
   }

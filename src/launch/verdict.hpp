@@ -25,7 +25,6 @@ struct ProcessRecord {
   // It only rises.
   enum class Role : uint8_t {
     kSuspect,  // a missing command, or a failed script that had loaded MPI
-    kMissing,  // a file that a wrapper has named by its path, and could not run
     kLoading,  // its file has MPI, and it has said nothing itself
     kLinked,   // its own code has MPI calls
     kCaller    // of MPI_Init
@@ -40,6 +39,7 @@ struct ProcessRecord {
   bool stands_aside = false;    // it ran beside a caller of MPI_Init, and is none
   bool overlaps = false;        // it called that while another caller ran
   bool is_cut_short = false;    // by the launcher, so its end tells nothing
+  bool is_dismissed = false;    // a rank's process has sent it SIGKILL
 
   // It runs, and the rank has not finished while it does.
   [[nodiscard]] bool is_awaited() const {

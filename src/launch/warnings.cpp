@@ -1,5 +1,7 @@
 #include "launch/warnings.hpp"
 
+#include <utility>
+
 #include "launch/proc_files.hpp"
 
 namespace pset::launch {
@@ -29,6 +31,7 @@ void Warnings::hear(pid_t sender, const Report& report) {
 
 void Warnings::give(const std::vector<pid_t>& processes, bool or_below,
                     const std::function<void()>& catch_up) {
+  bool is_shared = false;
   // A process that reports nothing, such as a static one, is taken at the word of /proc.
   const std::function<void(int, pid_t, Report::Kind)> offer = [&](int warning, pid_t pid,
                                                                   Report::Kind parents) {
@@ -37,6 +40,7 @@ void Warnings::give(const std::vector<pid_t>& processes, bool or_below,
     const auto told = handlers_.find({pid, warning});
     const Report::Kind inherited = state.forked ? parents : kOwnHandler;
     const Report::Kind kind = told != handlers_.end() ? told->second : inherited;
+    is_shared = is_shared || kind == kSharedHandler;
     if (kind == kAwaitsSignal ||
         (kind == kOwnHandler && (state.caught >> (warning - 1) & 1) != 0)) {
       if (!state.dead && (warning == sent_ || kill(pid, warning) == 0)) recipients_[warning] = pid;
@@ -47,6 +51,7 @@ void Warnings::give(const std::vector<pid_t>& processes, bool or_below,
   for (const auto& [warning, recipient] : recipients_) {
     if (recipient != 0) continue;
     for (const pid_t pid : processes) offer(warning, pid, kOwnHandler);
+    if (std::exchange(is_shared, false) && recipient == 0) has_withheld_ = true;
   }
 }
 

@@ -4,11 +4,16 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <string_view>
 #include <vector>
 
 #include "local/rank_report.hpp"
 
 namespace pset::launch {
+
+constexpr std::string_view kWithheldWarning =
+    "a warning is held back, since its handler also takes crashes and may end the process; to send "
+    "it all the same, give --warn-wrapper";
 
 class Warnings {
  public:
@@ -18,6 +23,8 @@ class Warnings {
   // A process has turned out to be the program, so it is owed what went to another.
   void owe_again(pid_t program);
   [[nodiscard]] bool has_given(int warning) const;
+  // Some warning has found no recipient but a handler that may only be meant for crashes.
+  [[nodiscard]] bool has_withheld() const { return has_withheld_; }
 
   void hear(pid_t sender, const Report& report);
   // The program's present handlers may be a static MPI's, which look like its own. So a warning
@@ -33,6 +40,7 @@ class Warnings {
   std::map<std::pair<pid_t, int>, Report::Kind> handlers_;  // the last report for each warning
   std::set<int> doubtful_;
   int sent_ = 0;
+  bool has_withheld_ = false;
 };
 
 }  // namespace pset::launch

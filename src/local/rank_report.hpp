@@ -44,13 +44,14 @@ struct Report {
     kStarted,         // only to a task's supervisor; `value` is the sender's parent
     kCallsExit,       // as kExits, but from libpset, and before other exit handlers have run
     kSuspectEnded,    // as kExits, of something that may have been the program
-    kFileIsMissing,   // as kExits; it could not run the file that its shell, `child`, had named
+    kCannotRedirect,  // as kExits, of a command whose redirection has failed
     kDropsLibrary,    // it starts a command without the preloaded library
     kMayAttach,       // only to a task's supervisor: it has libpset; `value` 0 takes that back
     kAborts,          // the sender is entering MPI_Abort
-    kSharedHandler,   // as kLibraryHandler, but a shell may also have a trap for that warning
+    kSharedHandler,   // as kLibraryHandler, but that one function may also be meant for the warning
     kFinalized,       // it has left its PMIx server
     kAttached,        // only to a task's supervisor: `value` is its id, `child` half of the job's
+    kKills,           // it is about to send SIGKILL to `child`, which is as kill() takes it
     kToldToStop       // likewise only to that: the sender has taken the signal `value`
   };
 

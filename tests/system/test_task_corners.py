@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import BIN, PATIENCE_S, eventually, is_running
+from harness import BIN, PATIENCE_S, eventually, is_running, run_pset
 from test_end_by_exits import (  # noqa: F401
     CONTAINER, HIDING, ONE, SHRINK, TWO, job_fixture, python)
 
@@ -37,7 +37,51 @@ def test_no_wrapper_hides_a_failure_before_libpset_is_loaded(job, program):
                                             (["--trust-wrapper"], ["true"])],
                          ids=["attaching", "loading", "trusted"])
 def test_a_wrappers_tool_may_fail_beside_a_sound_program(job, flags, program):
-    run = job.run(TWO, *flags, "--", "sh", "-c", './no-such; /bin/false; "$@"', "sh", *program)
+    run = job.run(TWO, *flags, "--", "sh", "-c", 'no-such; /bin/false; "$@"', "sh", *program)
+    assert run.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("script", ['./no-such; "$@"', '"$@"; ./no-such; :', '"$@"; no-such; :'],
+                         ids=["path-before", "path-after", "name-after"])
+@pytest.mark.parametrize("shell, work", [("bash", "pset.attach().leave()"), ("sh", "")],
+                         ids=["attaching", "loading"])
+@pytest.mark.parametrize("flags, status", [([], 127), (["--trust-wrapper"], 0)],
+                         ids=["default", "trusted"])
+def test_a_missing_step_beside_a_sound_program_needs_trust(job, script, shell, work, flags, status):
+    done = run_to_its_end(job, *flags, "--", shell, "-c", script, shell, *python(work))
+    assert done.returncode == status and ("--trust-wrapper" in done.stderr) != bool(flags)
+
+
+@pytest.mark.parametrize("script", ['"$@" >no/log; :', pytest.param(
+    '"$@"; "$1" -c "import no_such_module"; :',
+    marks=pytest.mark.xfail(reason="it passes for a tolerated tool", match="assert 0 == 1"))],
+    ids=["redirection", "second-import"])
+def test_bash_hides_no_failed_start_of_a_tasks_program(job, script):
+    assert job.run(ONE, "--", "bash", "-c", script, "bash", *python("")).wait(PATIENCE_S) == 1
+
+
+def run_to_its_end(job, *words):
+    return run_pset("run", "--dir", job.cluster.dir, "--layout", job.cluster.layout(ONE), *words,
+                    cwd=job.cluster.folder)
+
+
+def test_a_programs_own_script_may_try_what_is_missing(job):
+    (job.cluster.folder / "probe").write_text("./no-such; no-such; true")
+    program = python("me = pset.attach(); os.spawnlp(os.P_WAIT, 'sh', 'sh', 'probe'); me.leave()")
+    assert run_to_its_end(job, "--", *HIDING, *program).returncode == 0
+
+
+def test_a_task_says_that_it_holds_back_a_warning_from_ksh(job):
+    script = 'trap ": tidy up" EXIT; >up; until [ -e go ]; do /bin/sleep 0.05; done'
+    errors = job.cluster.folder / "said"
+    with open(errors, "w") as file:
+        run = job.cluster.start(
+            [BIN / "pset", "run", "--dir", job.cluster.dir, "--layout", job.cluster.layout(ONE),
+             "--", "ksh93", "-c", script], cwd=job.cluster.folder, stderr=file)
+    job.until("up")
+    run.send_signal(signal.SIGUSR1)
+    eventually(lambda: "--warn-wrapper" in errors.read_text())
+    job.mark("go")
     assert run.wait(PATIENCE_S) == 0
 
 

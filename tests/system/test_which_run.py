@@ -1,9 +1,11 @@
 """Commands answer for no other run, though it has the same name, hosts and folders."""
 
+import contextlib
 import json
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pset
 import pytest
@@ -166,6 +168,35 @@ def test_a_process_whose_rank_was_taken_leaves_whenever_a_second_daemon_is_refus
     assert second.spawn(1).wait() == 1
     rank.wait(PATIENCE_S)
     assert first.poll() is None
+
+
+def test_a_local_clusters_daemon_that_is_started_twice_ends_no_restarted_rank(make_cluster):
+    cluster = make_cluster().up(1)
+    first = cluster.start_rank(0, 0)
+    eventually(lambda: cluster.status()["processes"] == 1)
+    first.kill()
+    eventually(lambda: cluster.status()["processes"] == 0)
+    again = cluster.start_rank(0, 0)
+    eventually(lambda: cluster.status()["processes"] == 1)
+    command = Path(f"/proc/{cluster.daemon_pid(0)}/cmdline").read_text().split("\0")[:-1]
+    second = cluster.start(command, stderr=subprocess.PIPE)
+    assert "earlier daemon" in second.communicate(timeout=PATIENCE_S)[1]
+    assert_still_waits(again)
+
+
+@pytest.mark.xfail(reason="without an id, it looks like a second job's", match="it was ended")
+def test_a_daemon_that_is_started_twice_by_hand_ends_no_restarted_rank(make_cluster):
+    job = begin(make_cluster(), 1)
+    first = job.start_rank(1)
+    eventually(lambda: job.status(1)["processes"] == 1)
+    first.kill()
+    eventually(lambda: job.status(1)["processes"] == 0)
+    again = job.start_rank(1)
+    eventually(lambda: job.status(1)["processes"] == 1)
+    assert job.spawn(1).wait() == 1
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        again.wait(PATIENCE_S)
+    assert again.poll() is None, "it was ended"
 
 
 @pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,

@@ -72,6 +72,10 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     processes_[sender].foretold.reset();  // it can still die in a handler that writes its results
   } else if (report.kind == kExits || report.kind == kCallsExit) {
     processes_[sender].foretold = launch::Exit::from_wait(sender, report.value);
+    if (std::exchange(processes_[sender].is_missing, false))
+      missing_files_.try_emplace(report.position, launch::Exit::from_wait(0, report.value));
+  } else if (report.kind == kLinkedToMpi) {  // a task says so only of a file that could not run
+    processes_[sender].is_missing = !has_running_candidate(report.position);
   } else if (report.kind == kReaped) {
     processes_[report.child].reaped = launch::Exit::from_wait(report.child, report.value);
   } else if (report.kind == kReapedUnnamed) {
@@ -80,16 +84,42 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     processes_[sender].stopped_by = report.value;
   } else if (report.kind == kLibraryHandler || (report.kind == kSharedHandler && !warn_wrapper_)) {
     processes_[sender].fatal_warnings.insert(report.value);
+    processes_[sender].has_shared_handler = report.kind == kSharedHandler;
   } else if (report.kind == kOwnHandler || report.kind == kAwaitsSignal) {
     processes_[sender].fatal_warnings.erase(report.value);
   } else if (report.kind == kAttached) {
+    missing_commands_.erase(report.position);
     const ProcessId id(static_cast<uint32_t>(report.value));
     claims_.push_back({report.position,
                        report.child,
                        {.pid = sender, .process = id, .session = std::max(getsid(sender), 0)}});
-  } else if (report.kind == kSuspectEnded || report.kind == kFileIsMissing) {
-    failed_commands_.try_emplace(report.position, launch::Exit::from_wait(0, report.value));
+  } else if (report.kind == kSuspectEnded || report.kind == kCannotRedirect) {
+    note_failed_command(sender, report);
   }
+}
+
+void ProgramExits::note_failed_command(pid_t sender, const launch::Report& report) {
+  const size_t task = report.position;
+  const launch::Exit exit = launch::Exit::from_wait(0, report.value);
+  failed_commands_.try_emplace(task, exit);
+  if (loads_[task] == 0 || (exit.status != 126 && exit.status != 127)) return;
+  bool& is_monitor = processes_[sender].is_monitor;
+  is_monitor = is_monitor || has_running_candidate(task);
+  if (!is_monitor) missing_commands_.try_emplace(task, exit);
+}
+
+bool ProgramExits::has_running_candidate(size_t task) const {
+  return std::ranges::any_of(candidates_, [&](const auto& candidate) {
+    const auto& [pid, its_task] = candidate;
+    return its_task == task && processes_.contains(pid) && !processes_.at(pid).reaped;
+  });
+}
+
+std::optional<launch::Exit> ProgramExits::missing_step_in(size_t task) const {
+  for (const auto* steps : {&missing_files_, &missing_commands_}) {
+    if (steps->contains(task)) return steps->at(task);
+  }
+  return std::nullopt;
 }
 
 int ProgramExits::stop_of(const supervision::Program& program) const {
@@ -102,6 +132,10 @@ int ProgramExits::stop_of(const supervision::Program& program) const {
 bool ProgramExits::only_tidies_up(pid_t pid, int warning) const {
   const auto told = processes_.find(pid);
   return told != processes_.end() && told->second.fatal_warnings.contains(warning);
+}
+
+bool ProgramExits::has_shared_handler(pid_t pid) const {
+  return processes_.contains(pid) && processes_.at(pid).has_shared_handler;
 }
 
 void ProgramExits::settle_candidates() {

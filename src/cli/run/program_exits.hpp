@@ -38,10 +38,15 @@ class ProgramExits {
   [[nodiscard]] std::optional<launch::Exit> first_failure_in(size_t task) const;
   // As has_vanished(), for any of those.
   [[nodiscard]] bool has_any_vanished_in(size_t task) const;
+  // What a shell could not start while none of those ran: a file that it named by its path, or any
+  // command after one of them, unless an attachment has followed.
+  [[nodiscard]] std::optional<launch::Exit> missing_step_in(size_t task) const;
   // The signal by which it alone was told to stop, or 0.
   [[nodiscard]] int stop_of(const supervision::Program& program) const;
   // Its handler for that warning would only tidy up and die, as a shell's trap on EXIT does.
   [[nodiscard]] bool only_tidies_up(pid_t pid, int warning) const;
+  // Such a handler may also be meant for the warning, as ksh's.
+  [[nodiscard]] bool has_shared_handler(pid_t pid) const;
 
   struct Claim {
     size_t task = 0;
@@ -69,6 +74,9 @@ class ProgramExits {
     std::optional<launch::Exit> reaped;
     int stopped_by = 0;
     std::set<int> fatal_warnings;
+    bool has_shared_handler = false;
+    bool is_missing = false;  // the file that it was to run
+    bool is_monitor = false;  // a shell that has missed a command beside a candidate
   };
   struct Match {
     Descriptor pidfd;  // until it has gone
@@ -76,6 +84,8 @@ class ProgramExits {
   };
 
   void hear(pid_t sender, const launch::Report& report);
+  void note_failed_command(pid_t sender, const launch::Report& report);
+  [[nodiscard]] bool has_running_candidate(size_t task) const;
   void settle_candidates();
   void note_unnamed(pid_t parent, int wait_status);
 
@@ -87,7 +97,9 @@ class ProgramExits {
   std::map<pid_t, size_t> candidates_;       // have libpset, and no known exit; with their tasks
   std::map<size_t, launch::Exit> failures_;  // of those, by task
   std::map<size_t, int64_t> loads_;          // of libpset, by task
-  std::map<size_t, launch::Exit> failed_commands_;  // the first of each task
+  std::map<size_t, launch::Exit> failed_commands_;   // the first of each task
+  std::map<size_t, launch::Exit> missing_files_;     // likewise
+  std::map<size_t, launch::Exit> missing_commands_;  // likewise, since its last attachment
   std::vector<Claim> claims_;
   uint64_t starts_ = 0;
   size_t kept_ = 0;  // by the last drop_unmatched()

@@ -11,6 +11,7 @@
 #include "directory/job_status.hpp"
 #include "launch/proc_files.hpp"
 #include "launch/verdict.hpp"
+#include "launch/warnings.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::cli {
@@ -226,9 +227,9 @@ void Tasks::await_programs(Task& task, const std::vector<pid_t>& left) const {
 }
 
 void Tasks::adopt_failure(Task& task) const {
-  if (task.rank().programs.empty() && task.exit.status == 0 && !options_.trust_wrapper) {
-    task.exit = exits_.first_failure_in(task.number).value_or(task.exit);
-    if (task.exit.status == 0) return;
+  const std::optional<Exit> early = exits_.first_failure_in(task.number);
+  if (early && task.rank().programs.empty() && task.exit.status == 0 && !options_.trust_wrapper) {
+    task.exit = *early;
     progress(
         fmt::format("{}: its program {} before it had attached; if its wrapper is to judge that, "
                     "give --trust-wrapper",
@@ -241,6 +242,14 @@ void Tasks::adopt_failure(Task& task) const {
     if (task.exit.status == 0) task.is_judged = false;
     task.exit = exit;
   }
+  const std::optional<Exit> missing = exits_.missing_step_in(task.number);
+  if (!missing || task.exit.status != 0 || options_.trust_wrapper) return;
+  progress(
+      fmt::format("{}: its wrapper could not start a command, which may be a program; if the "
+                  "wrapper is to judge that, give --trust-wrapper",
+                  name_of(task.rank())));
+  task.exit = *missing;
+  task.is_judged = false;
 }
 
 void Tasks::adopt_vanishing(Task& task) const {
@@ -338,7 +347,11 @@ void Tasks::deliver_warnings(Task& task) {
     for (const pid_t pid : receivers) {
       const launch::ProcessState state = launch::state_of(pid);
       exits_.collect({});  // a handler is reported before it shows in /proc
-      if (!attached && exits_.only_tidies_up(pid, warning)) continue;
+      if (!attached && exits_.only_tidies_up(pid, warning)) {
+        if (exits_.has_shared_handler(pid) && !std::exchange(has_withheld_, true))
+          progress(std::string(launch::kWithheldWarning));
+        continue;
+      }
       // A program may block it for sigwait(). A shell blocks signals only while it forks.
       const uint32_t taken = state.caught | (attached ? state.blocked : 0);
       if ((taken >> (warning - 1) & 1) != 0 && kill(pid, warning) == 0) sent = true;

@@ -113,6 +113,7 @@ class Tasks {
   std::deque<Task> tasks_;
   ProgramExits exits_{options_.warn_wrapper};
   std::optional<Sweeper> sweeper_;  // from the first start on
+  bool has_withheld_ = false;       // a warning, and said so
   Time served_;
   Duration waited_{};  // since a provisional end
 };

@@ -19,6 +19,8 @@ namespace {
 
 PSET_NEXT(wait4);
 PSET_NEXT(waitid);
+PSET_NEXT(kill);
+PSET_NEXT(killpg);
 PSET_NEXT(system);
 PSET_NEXT(pclose);
 PSET_NEXT(execve);
@@ -32,6 +34,12 @@ const char* const kOurFile = library_of(reinterpret_cast<const void*>(&next_wait
 int tell_of_unnamed(int status) {
   if (status != -1) tell(Report::Kind::kReapedUnnamed, status);
   return status;
+}
+
+// A script may end its own monitor so, while the kernel's SIGKILL is a crash.
+void tell_of_kill(pid_t target, int signal) {
+  if (signal == SIGKILL && target != ::getpid() && launcher().world_size != 0)
+    tell(Report::Kind::kKills, 0, target);
 }
 
 bool sets(const char* setting, std::string_view name) {
@@ -84,7 +92,7 @@ int exec(decltype(&::execve) next, Examine examine, const char* file, char* cons
     if (launch::lacks_manager(linkage, all)) refuse_wrong_world(1);
     tell_of_load(linkage);
     const int result = next(file, words, all);
-    note_failed_exec(file);
+    note_failed_exec();
     return result;
   });
 }
@@ -131,6 +139,16 @@ PSET_EXPORTED int waitid(idtype_t type, id_t which, siginfo_t* info, int options
          info->si_pid);
   }
   return result;
+}
+
+PSET_EXPORTED int kill(pid_t target, int signal) noexcept {
+  tell_of_kill(target, signal);
+  return next_kill()(target, signal);
+}
+
+PSET_EXPORTED int killpg(pid_t group, int signal) noexcept {
+  tell_of_kill(-group, signal);
+  return next_killpg()(group, signal);
 }
 
 PSET_EXPORTED int system(const char* command) { return tell_of_unnamed(next_system()(command)); }

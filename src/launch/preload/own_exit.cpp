@@ -25,9 +25,9 @@ void tell_exit(int status, void* /*argument*/) {
 }
 
 [[gnu::constructor]] void announce() {
+  ::on_exit(tell_exit, nullptr);          // also for the children that a shell forks
   if (::getsid(0) == ::getpid()) return;  // the supervisor's own child, or one that has detached
   announced = ::getpid();
-  ::on_exit(tell_exit, nullptr);
   tell(Report::Kind::kStarted, ::getppid());
 }
 

@@ -3,6 +3,7 @@
 #include <sys/auxv.h>
 #include <sys/signalfd.h>
 
+#include <optional>
 #include <utility>
 
 #include "callers.hpp"
@@ -38,13 +39,16 @@ sighandler_t handler_of(int number) {
 }
 
 // What also handles SIGILL only tidies up and dies, as gfortran's and a shell's trap on EXIT do.
-// But a program may have one function for all signals. Of the warnings, gfortran takes only one.
-bool only_tidies_up(int warning, sighandler_t handler) {
-  if (handler != handler_of(SIGILL)) return false;
+// In the executable it may instead be the program's one function for all signals, which is what a
+// task's is taken for. Of the warnings, gfortran takes only one.
+Report::Kind kind_of(int warning, sighandler_t handler) {
+  if (handler != handler_of(SIGILL)) return Report::Kind::kOwnHandler;
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   const char* const executable = library_of(reinterpret_cast<void*>(::getauxval(AT_ENTRY)));
-  return is_shell() || warning == SIGXCPU ||
-         library_of(reinterpret_cast<void*>(handler)) != executable;
+  if (is_shell() || warning == SIGXCPU ||
+      library_of(reinterpret_cast<void*>(handler)) != executable)
+    return Report::Kind::kLibraryHandler;
+  return launcher().world_size == 0 ? Report::Kind::kOwnHandler : Report::Kind::kSharedHandler;
 }
 
 // Ksh has one handler for all its traps, and gives it to SIGILL last.
@@ -57,32 +61,34 @@ void doubt_handler(sighandler_t handler) {
 
 // Before it is set, or the launcher could find a library's in /proc and take it for the program's.
 // One that replaces a library's is told of only afterwards, or that one could still get the
-// warning. True for such a one.
-bool note_handler(int number, sighandler_t handler) {
+// warning. Returns that later report.
+std::optional<Report::Kind> note_handler(int number, sighandler_t handler) {
   if (number == SIGILL && is_shell()) doubt_handler(handler);
-  if (!launch::is_warning(number)) return false;
+  if (!launch::is_warning(number)) return std::nullopt;
   Told& last = told[number];
   if (handler == SIG_DFL || handler == SIG_IGN || std::exchange(last.handler, handler) == handler) {
-    return false;
+    return std::nullopt;
   }
+  using enum Report::Kind;
   const bool is_mpis =
       std::strstr(library_of(reinterpret_cast<void*>(handler)), "/libmpi") != nullptr;
   // MPICH's calls the handler that it has replaced, and takes nothing from a sigwait().
-  if (last.kind == Report::Kind::kAwaitsSignal ||
-      (is_mpis && last.kind == Report::Kind::kOwnHandler)) {
-    return false;
+  if (last.kind == kAwaitsSignal ||
+      (is_mpis && (last.kind == kOwnHandler || last.kind == kSharedHandler))) {
+    return std::nullopt;
   }
-  const bool is_own = !is_mpis && !only_tidies_up(number, handler);
-  if (is_own && last.kind == Report::Kind::kLibraryHandler) return true;
-  tell_of(number, is_own ? Report::Kind::kOwnHandler : Report::Kind::kLibraryHandler);
-  return false;
+  const Report::Kind kind = is_mpis ? kLibraryHandler : kind_of(number, handler);
+  if (kind != kLibraryHandler && (last.kind == kLibraryHandler || last.kind == kSharedHandler))
+    return kind;
+  tell_of(number, kind);
+  return std::nullopt;
 }
 
 template <typename Set>
 auto set_and_tell(int number, sighandler_t handler, Set set) {
-  const bool is_due = note_handler(number, handler);
+  const std::optional<Report::Kind> due = note_handler(number, handler);
   const auto result = set();
-  if (is_due) tell_of(number, Report::Kind::kOwnHandler);
+  if (due) tell_of(number, *due);
   return result;
 }
 

@@ -22,8 +22,6 @@ PSET_NEXT(setenv);  // Bash has one of its own, which does not work before its m
 bool is_wrapper = false;  // this process, and it is a shell
 pid_t wrapper = 0;        // and not a child that it has forked
 pid_t failed_to_exec = 0;
-bool may_be_optional =
-    false;             // that file is the system's, as are the tools that only some nodes have
 pid_t complained = 0;  // of a file
 
 bool is_shell(std::string_view name) {
@@ -117,21 +115,16 @@ bool may_lead_to_mpi(const char* command) {
   return launch::examine_command(command, is_or_may_start_mpi);
 }
 
-void note_failed_exec(const char* file) {
-  constexpr std::array<std::string_view, 5> kSystem{"/bin/", "/etc/", "/opt/", "/sbin/", "/usr/"};
-  if (!is_wrapper) return;
-  failed_to_exec = ::getpid();
-  may_be_optional = std::ranges::any_of(
-      kSystem, [&](std::string_view folder) { return std::string_view(file).starts_with(folder); });
+void note_failed_exec() {
+  if (is_wrapper) failed_to_exec = ::getpid();
 }
 
 void tell_if_never_started(int status) {
-  const bool is_missing = failed_to_exec == ::getpid() && never_ran(status);
-  if (is_missing && !may_be_optional) {
+  if (failed_to_exec == ::getpid() && never_ran(status)) {
     tell(Report::Kind::kLinkedToMpi);  // nothing shows that it is no program
     tell(Report::Kind::kExits, W_EXITCODE(status, 0));
-  } else if (is_missing || (complained == ::getpid() && status == 1)) {
-    tell(Report::Kind::kFileIsMissing, W_EXITCODE(status, 0), ::getppid());
+  } else if (complained == ::getpid() && status == 1) {
+    tell(Report::Kind::kCannotRedirect, W_EXITCODE(status, 0), ::getppid());
   }
 }
 
@@ -156,7 +149,7 @@ PSET_EXPORTED char* strerror(int error) noexcept {
 PSET_EXPORTED ssize_t write(int target, const void* bytes, size_t size) {
   if (is_wrapper && target == STDERR_FILENO) {
     if (const int status = status_in({static_cast<const char*>(bytes), size}))
-      tell(status == 1 ? Report::Kind::kFileIsMissing : Report::Kind::kSuspectEnded,
+      tell(status == 1 ? Report::Kind::kCannotRedirect : Report::Kind::kSuspectEnded,
            W_EXITCODE(status, 0));
   }
   return next_write()(target, bytes, size);

@@ -9,7 +9,7 @@ namespace pset::mend {
 [[nodiscard]] bool is_shell();
 // It has MPI, or can start another program.
 [[nodiscard]] bool may_lead_to_mpi(const char* command);
-void note_failed_exec(const char* file);
+void note_failed_exec();
 // `status` is this process's own, as exit() takes it.
 void tell_if_never_started(int status);
 // Likewise. In a task, Python may have failed before it could import libpset.

@@ -78,10 +78,14 @@ def test_a_kill_of_a_serial_step_after_the_model_is_a_crash(start, model):  # no
     ("setsid sleep 30 >/dev/null 2>&1 &", 74), (f"./model; {{0}} {WHOLE}", 127),
     ("dash -c 'no-such-model; echo done'", 127), ("(sleep 0.2; exec nice ./model) &", 127),
     ("flock -s . sh -c './model; echo done'", 127), ("env -u LD_PRELOAD {0} exit=3; :", 74),
-    ("env -u LD_PRELOAD nice sh -c 'false; :'", 74), ("env -u LD_PRELOAD ldd --version", 74)],
+    ("env -u LD_PRELOAD nice sh -c 'false; :'", 74), ("env -u LD_PRELOAD ldd --version", 74),
+    (f"/opt/no-such-model; {{0}} {WHOLE}", 127),
+    (f"/usr/bin/no-such-tool || true; exec {{0}} {WHOLE}", 127),
+    (f"""{{0}} {WHOLE} touch=up$$ await=tried$$ & until [ -e up$$ ]; do sleep 0.05; done
+         {{0}} exit=3 || touch tried$$; wait""", 3)],
     ids=["check", "trial", "not-on-path", "nested", "second-missing", "unseen", "detached",
          "first-missing", "dash", "background", "flock", "unseen-model", "unseen-starter",
-         "unseen-script-on-path"])
+         "unseen-script-on-path", "installed-model", "system-tool", "tool-beside-the-model"])
 @pytest.mark.parametrize("flags", [[], ["--trust-wrapper"]], ids=["default", "trusted"])
 def test_what_may_hide_a_failure_gives_0_only_if_the_wrapper_is_trusted(
         start, model, script, status, flags):  # noqa: F811

@@ -120,14 +120,13 @@ def test_a_wrapper_passes_on_the_kill_of_a_program_without_mpi(start, wrapper):
 @pytest.mark.parametrize("script", [
     "sh -c 'kill -SEGV $$'; true", "LD_PRELOAD=libmpich.so.12 sh -c 'sleep 0.3; kill -9 $$'; true",
     "no-such-tool; {0} " + WHOLE, "{0} sleep=1",
-    pytest.param("no-such-tool; ./nor-this; {0} " + WHOLE, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a missing model looks the same")),
-    "/opt/no-such-tool || true; exec {0} " + WHOLE,
     "{0} " + WHOLE + "; count=$(wc -l <none 2>/dev/null || echo 0); (cd none && :); echo done",
     *[f"""{{0}} touch=m$$ await=never & until [ -e m$$ ]; do sleep 0.05; done
-          {{0}} {WHOLE}; kill -{name} $!""" for name in ("TERM", "KILL")]],
-    ids=["tool", "tool-with-mpi-library", "missing-tool", "help", "missing-file",
-         "missing-system-file", "redirection", "monitor", "killed-monitor"])
+          {{0}} {WHOLE}; {kill} $!; wait"""
+      for kill in ("kill", "kill -KILL", "/bin/kill -KILL")],
+    f"timeout -s KILL 3 {{0}} await=never & {{0}} {WHOLE}; wait"],
+    ids=["tool", "tool-with-mpi-library", "missing-tool", "help", "redirection", "monitor",
+         "killed-monitor", "monitor-killed-by-a-tool", "timed-monitor"])
 def test_what_a_script_tolerates_is_no_fault_of_its_rank(start, model, script):
     world = start(script.format(model))
     assert world.status() == 0 and "pset:" not in world.errors.read_text()

@@ -8,7 +8,7 @@ import sys
 import pytest
 from harness import eventually, is_running, stat_fields
 from task_job import without_pidfds
-from test_launch_program import WHOLE, await_both, only, start, warn_and_go_on  # noqa: F401
+from test_launch_program import WHOLE, await_both, only, start, warn, warn_and_go_on  # noqa: F401
 
 ONE_NODE = '[[set]]\nname = "all"\nranks = "0-1"\n'
 # The launcher knows a static MPICH by these words. This one never calls its launcher.
@@ -42,6 +42,19 @@ def test_a_second_programs_early_failure_counts_while_the_first_runs(
         until [ -e first$PSET_WORLD_RANK ]; do sleep 0.05; done
         {starter} {model} exit=3; touch second$PSET_WORLD_RANK; wait""")
     assert world.status() == 3 and "result" in world.output.read_text()
+
+
+@only("mpich")
+def test_a_second_program_that_is_killed_from_outside_has_crashed(start, model):  # noqa: F811
+    world = start(f"""{model} {WHOLE} touch=first$$ await=second$$ &
+        until [ -e first$$ ]; do sleep 0.05; done
+        (echo $BASHPID >>pids; exec {model} say=ready await=go); touch second$$; wait""")
+    await_both(world, "ready")
+    (world.cluster.folder / "pids").rename(pids := world.cluster.folder / "killed")
+    for pid in pids.read_text().split():
+        os.kill(int(pid), signal.SIGKILL)
+    (world.cluster.folder / "go").touch()
+    assert world.status() == 0 and "was killed by SIGKILL" in world.errors.read_text()
 
 
 @pytest.mark.xfail(reason="it passes for an agent that may stay", match="assert 0 != 0")
@@ -194,7 +207,30 @@ def test_a_program_with_one_handler_for_all_signals_is_warned(start, compile_mpi
           signal(SIGILL, handle), signal(SIGUSR1, handle);
           return write(1, "ready\\n", 6) && pause();
         }""")
-    warn_and_go_on(start(f"exec {program}"))
+    warn_and_go_on(start(f"exec {program}", "--warn-wrapper"))
+
+
+def test_a_warning_spares_a_linked_in_crash_handler_and_says_so(start, compile_mpi):  # noqa: F811
+    program = compile_mpi("mpich", """#include <mpi.h>
+        #include <signal.h>
+        #include <unistd.h>
+        static void crash(int signal) { _exit(signal); }
+        int main() {
+          MPI_Init(0, 0);
+          signal(SIGILL, crash), signal(SIGUSR1, crash);
+          if (write(1, "ready\\n", 6) < 0) return 1;
+          while (access("go", F_OK) != 0) usleep(1000);
+          return MPI_Finalize();
+        }""")
+    assert_withheld(start(f"exec {program}"))
+
+
+def assert_withheld(world):
+    await_both(world, "ready")
+    warn(world)
+    eventually(lambda: "--warn-wrapper" in world.errors.read_text() or world.run.poll())
+    (world.cluster.folder / "go").touch()
+    assert world.status() == 0 and "restarting" not in world.errors.read_text()
 
 
 @pytest.mark.parametrize("flags, trap", [([], ""), (["--warn-wrapper"], "trap '>warned$$' USR1")],
@@ -202,7 +238,8 @@ def test_a_program_with_one_handler_for_all_signals_is_warned(start, compile_mpi
 def test_a_warning_goes_to_ksh_only_if_it_is_asked_for(start, tmp_path, flags, trap):  # noqa: F811
     (tmp_path / "script").write_text(f"""trap ': tidy up' EXIT; {trap}
         echo ready; until [ -e {'warned$$' if trap else 'go'} ]; do /bin/sleep 0.05; done""")
-    warn_and_go_on(start(f"exec ksh93 {tmp_path}/script", *flags))
+    check = warn_and_go_on if flags else assert_withheld
+    check(start(f"exec ksh93 {tmp_path}/script", *flags))
 
 
 @only("mpich")
