@@ -7,6 +7,7 @@ namespace pset::keep {
 namespace {
 
 constexpr size_t kOthersAtOnce = 16;
+constexpr Duration kRosterInterval = std::chrono::seconds(5);
 
 bool is_refusal(const Error& error) {
   return error.message.ends_with(std::make_error_code(std::errc::connection_refused).message());
@@ -14,9 +15,10 @@ bool is_refusal(const Error& error) {
 
 }  // namespace
 
-void Handover::prepare(CheckpointId committed) {
-  store_.note_committed(committed);
-  if (!threads_.reap()) return;
+void Handover::note_roster(Time now, bool at_once) {
+  if (at_once) roster_due_ = now;
+  if (now < roster_due_ || !threads_.reap()) return;
+  roster_due_ = now + kRosterInterval;
   threads_.spawn([this] {
     auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
     const std::lock_guard lock(mutex_);
@@ -39,7 +41,7 @@ bool Handover::is_awaited() {
   };
   const std::optional<MemoryCheckpoint>& last = status_->in_memory;
   if (last) store_.note_committed(last->id);
-  const CheckpointId id = store_.committed();
+  const CheckpointId id = checkpoint_to_keep(in_touch);
   const bool is_lost = last && last->id == id && last->fate == MemoryCheckpoint::Fate::kLost;
   if (is_lost || status_->ended || status_->ending || std::ranges::none_of(roster, stays) ||
       threads_.stop_descriptor() < 0) {
@@ -56,7 +58,15 @@ bool Handover::is_awaited() {
     const admin::Seat& seat = roster[next_seat_++ % roster.size()];
     if (seat.keeper && stays(seat)) start_asking(*seat.keeper, id);
   }
-  return awaited;
+  // A commit on another thread may just have dropped the parts that we looked for.
+  return awaited || store_.committed() > id;
+}
+
+// Out of touch, the first checkpoint that we hold may have been committed without our hearing.
+CheckpointId Handover::checkpoint_to_keep(bool in_touch) const {
+  const Holdings holdings = store_.holdings();
+  if (in_touch || holdings.empty()) return store_.committed();
+  return std::max(store_.committed(), holdings.begin()->first.id);
 }
 
 // A launcher says that it is leaving before it asks, so no two count on each other.

@@ -12,19 +12,22 @@ class Handover {
  public:
   Handover(const Settings& settings, Store& store) : settings_(settings), store_(store) {}
 
-  // After each commit: notes who could take it over, since the daemon may be gone when we leave.
-  void prepare(CheckpointId committed);
+  // Notes who could take our parts over, since the daemon may be gone when we leave. Call it often:
+  // it asks the daemon only every few seconds, or if `at_once`.
+  void note_roster(Time now, bool at_once);
   // False once launchers that stay have all our parts of the committed checkpoint, or no world
   // can follow. Call it again and again.
   [[nodiscard]] bool is_awaited();
 
  private:
+  [[nodiscard]] CheckpointId checkpoint_to_keep(bool in_touch) const;
   // It needs the lock.
   void start_asking(Address peer, CheckpointId id);
 
   const Settings& settings_;
   Store& store_;
   size_t next_seat_ = 0;
+  Time roster_due_;
   std::mutex mutex_;
   std::optional<admin::Status> status_;  // the last that the daemon gave
   std::set<Address> asking_;

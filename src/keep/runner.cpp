@@ -195,6 +195,12 @@ void Runner::on(const Send& send) {
   threads_.spawn([=, this] { std::ignore = call(send.to, send.message); });
 }
 
+// The store must know before older parts are dropped, or a handover would find nothing to keep.
+void Runner::on(const Committed& committed) {
+  store_.note_committed(committed.id);
+  news().committed = committed.id;
+}
+
 void Runner::on(const Drop& drop) {
   store_.forget(drop.part);
   discard(store_.path_of(drop.part));

@@ -71,7 +71,7 @@ class Runner {
   void on(const StartRanks& start);
   void on(const Seal& seal);
   void on(const Skip& skip);
-  void on(const Committed& committed) { news().committed = committed.id; }
+  void on(const Committed& committed);
   void on(const Say& say) { news().lines.push_back(say.text); }
   void discard(const std::filesystem::path& folder);
   // Once the files are moved, the rank's call returns `outcome`.

@@ -78,7 +78,8 @@ News Service::take_news(Time now) {
         [&](const auto& runner) { return runner->reap() && runner != runners_.back(); });
   }
   News news = runners_.back()->take_news(elapsed);
-  if (news.committed) handover_->prepare(*news.committed);
+  const bool was_ready = std::exchange(was_ready_, is_ready());
+  handover_->note_roster(now, news.committed || was_ready != was_ready_);
   if (const std::optional<CheckpointId> id = std::exchange(news.committed, std::nullopt);
       id && id->number > greatest_) {
     greatest_ = id->number;

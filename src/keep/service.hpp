@@ -80,6 +80,7 @@ class Service {
   Version version_;
   std::optional<int64_t> greatest_;
   Time served_;
+  bool was_ready_ = false;
   Threads threads_;
 };
 

@@ -13,15 +13,18 @@ import pset
 
 # The launcher of process id P takes no copy while there is a file full.P, and holds one up while
 # there is a file slow.P. It can write none of a world's own files while there is a file brim.P.
-# It sees no free memory while there is a file tight.P.
+# It sees no free memory while there is a file tight.P. It can't call its daemon while there is a
+# file orphaned.P, nor another launcher while there is a file mute.P.
 NO_ROOM = """
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 static int is(const char* state) {
   char name[32];
@@ -37,6 +40,10 @@ int statvfs(const char* path, struct statvfs* space) {
   const int status = statvfs64(path, (struct statvfs64*)space);
   if (is("tight")) space->f_bavail = 0;
   return status;
+}
+int connect(int socket, const struct sockaddr* to, socklen_t size) {
+  if (is(to->sa_family == AF_UNIX ? "orphaned" : "mute")) return errno = ECONNREFUSED, -1;
+  return syscall(SYS_connect, socket, to, size);
 }
 int rename(const char* from, const char* to) {
   if (strstr(from, ".new") && is("brim")) return errno = ENOSPC, -1;
@@ -252,6 +259,41 @@ def test_a_launcher_whose_daemon_has_gone_hands_over_the_last_copies(start_job, 
         file.unlink()
     assert job.next_world() == restored(10)
     eventually(lambda: not is_running(leaving))
+
+
+def test_leavers_without_daemons_hand_over_what_was_committed_as_they_left(start_job, preload):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, "--grace", "10m", **preload(NO_ROOM),
+                    before="trap 'save 20; exit' TERM")
+    job.await_spares(4)
+    job.commit(9)
+    job.commit(10)
+    leaving = [job.world.launcher_pid(node) for node in (1, 2)]
+    for node, pid in enumerate(leaving, 1):
+        mark(job, node, "orphaned")
+        os.kill(pid, signal.SIGTERM)
+    eventually(lambda: not any(is_running(rank["pid"]) for rank in job.ranks[2:]))
+    job.commit(20)
+    assert job.next_world() == restored(20)
+    eventually(lambda: not any(map(is_running, leaving)))
+
+
+def test_leavers_without_daemons_hand_over_a_first_commit_that_they_missed(start_job, preload):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, "--grace", "10m", **preload(NO_ROOM))
+    job.await_spares(4)
+    job.crash()  # so the launchers note the spares
+    job.order("[ $PSET_WORLD_RANK -ge 2 ] || save 10")
+    eventually(lambda: len(job.parts_on(1)) == 2)
+    mark(job, 0, "mute")
+    job.order("[ $PSET_WORLD_RANK -lt 2 ] || save 10")
+    job.await_log("committed checkpoint 10 in memory")
+    leaving = [job.world.launcher_pid(node) for node in (1, 2)]
+    for node, pid in enumerate(leaving, 1):
+        mark(job, node, "orphaned")
+        os.kill(pid, signal.SIGTERM)
+    eventually(lambda: not any(is_running(rank["pid"]) for rank in job.ranks[2:]))
+    job.cluster.json("drain", "1-2")  # so they stay no longer for the verdict
+    assert job.next_world() == restored(10, world=1)
+    eventually(lambda: not any(map(is_running, leaving)))
 
 
 def test_a_launcher_that_is_asked_to_leave_stays_for_the_commit_of_its_seals(start_job):
