@@ -45,6 +45,15 @@ struct Connection {
   int state;
 };
 
+// The start of Open MPI's mca_btl_tcp_frag_t, after its list item.
+struct Fragment {
+  void* registration;
+  void* payload;
+  void* segments;
+  size_t segment_count;
+  void (*on_sent)(void* transport, void* endpoint, void* fragment, int status);
+};
+
 struct Doubt {
   int tries = 0;  // that were unanswered at the meeting
   Clock::time_point broken_at = Clock::time_point::max();
@@ -229,6 +238,9 @@ void mca_btl_tcp_proc_accept(void* tcp_peer, sockaddr* address, int socket) {
 int mca_btl_tcp_endpoint_send(void* endpoint, void* fragment) {
   static const auto send = original(mca_btl_tcp_endpoint_send, __func__);
   if (!peer_of(after_list_item<Connection>(endpoint).tcp_peer).is_alive()) return kUnreachable;
+  // A window's reply has no callback, and a connection that fails calls those of all in its queue.
+  if (auto& on_sent = after_list_item<Fragment>(fragment).on_sent; on_sent == nullptr)
+    on_sent = [](void*, void*, void*, int) {};
   last_closed = nullptr;
   const void* const outer = std::exchange(sending_to, endpoint);
   const int outcome = send(endpoint, fragment);

@@ -13,6 +13,7 @@ add_executable(death-after-death death_after_death.c fault_in_creation.c)
 target_link_libraries(death-after-death PRIVATE pset::mpi m)
 
 add_library(strict_pmix MODULE strict_pmix.c)
+add_library(stalled_replies MODULE stalled_replies.c)
 
 foreach(program aborts corners derived diskless edges endings hangs kept leavers long-messages
                 partitions peers waits windows)

@@ -2,6 +2,7 @@
 
 import fcntl
 import random
+import signal
 import sys
 
 import pytest
@@ -117,6 +118,18 @@ def test_calls_on_a_window_end_at_a_death_and_succeed_only_with_their_data():
         mpi_job.start_for_kills(job, [BIN / "mpi-windows"])
         mpi_job.kill_in_each_version(job, 12, random.Random(1))
         assert not job.find("makes way|Signal:")
+
+
+def test_a_rank_survives_the_death_of_one_to_which_its_window_owes_a_reply():
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        preload = f"LD_PRELOAD={BIN.parent / 'lib/libstalled_replies.so'}"
+        mpi_job.start_for_kills(job, ["env", preload, BIN / "mpi-windows"])
+        job.await_lines("in coupled@1$", mpi_job.SMALL_MEMBERS)
+        job.await_lines("^a reply is queued", 1)
+        job.await_spares()
+        job.send("0", signal.SIGKILL)
+        job.await_lines("^rank [2-5]: .* in coupled@[2-9]$", 4, unless="WRONG|Signal:|makes way")
 
 
 @pytest.mark.xfail(reason="it spins on memory that only the dead rank would write",
