@@ -318,6 +318,7 @@ static void epoch_of_the_dead(void) {
   if (rank == 2) MPI_Win_post(first, 0, window);
   pset_meet(me, whole, 0, PSET_FOREVER, NULL);
   if (rank == 0) raise(SIGKILL);
+  if (rank == 1) pause(); /* it goes with its node, so its rebuild would fail */
   if (rank == 2) EXPECT_TO(1, MPI_Win_wait(window));
   rebuild();
 }
