@@ -26,7 +26,13 @@ become() { # srun dies with the first node, so the input and a copy of the outpu
 
 copy_output() {
   ignore_signals
-  exec -a "$copier" tee --output-error=warn-nopipe --append "$shared/output-$SLURMD_NODENAME.log"
+  exec -a "$copier" tee --output-error=warn-nopipe --append "$shared/output-$SLURMD_NODENAME.log" \
+    > >(exec -a "$copier" cat -)
+}
+
+unblock_output() { # Slurm would hold up every writer for an srun that is gone without a word
+  until [[ -e $shared/first-node-lost ]]; do sleep 10; [[ -e /proc/$$ ]] || return 0; done
+  pkill -KILL --euid "$EUID" --full "^${copier%-*}-[0-9]+ -$"
 }
 
 drain() { # after a task; Slurm then kills what it has left
@@ -35,6 +41,7 @@ drain() { # after a task; Slurm then kills what it has left
 
 daemon() {
   has_disk || exit 2
+  unblock_output &
   if [[ ${adding-} ]] && is_keeper; then retire_in_time & fi
   while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do :; done &
   for _ in {1..5}; do # again, if a signal killed it
@@ -68,6 +75,7 @@ watch() { # stands in for a script that has lost its node or its daemon; fails o
 }
 
 stand_in() {
+  touch "$shared/first-node-lost" || true
   await_end --stall 2s --timeout 5s 2>/dev/null
   has_started || [[ $end ]] || status=75
   if [[ ! $end ]] && ((status != 75)); then # it goes on without that node

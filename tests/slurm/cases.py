@@ -424,6 +424,22 @@ def test_a_job_with_a_spare_outlives_its_first_node_and_slurm_gets_its_status(su
                for path in job.state().glob("output-*.log"))
 
 
+def test_no_rank_waits_for_an_srun_that_has_fallen_silent(submit):
+    program = """echo ready; until [ -e go ]; do sleep 0.1; done; seq 3000000
+                 touch wrote-$PSET_WORLD_RANK; exec sleep 600"""
+    job = submit("-w nid00[1-4]", "job.sbatch", "--mpi", "three.toml", "sh", "-c", program, tasks=1)
+    job.await_output("ready", count=3)
+    run("ip", "link", "set", "port1", "down")
+    try:
+        power_off("nid001")
+        set_down("nid001")
+        (job.folder / "go").touch()
+        eventually(lambda: len(list(job.folder.glob("wrote-*"))) == 3)
+    finally:
+        run("ip", "link", "set", "port1", "up")
+        reboot("nid001")
+
+
 def test_the_history_survives_the_first_node_and_the_job_resumes(submit, model):
     job = submit("-N 3", "job.sbatch", "--mpi", "three.toml", model, tasks=1)
     job.await_output("model: checkpoint")
