@@ -39,20 +39,41 @@ Opened create(const DurableLog::Options& options) {
 }
 
 // With no record before it, the log is not readable, which says more.
-bool is_torn(const StoredLog& log) { return log.drops_bytes() && log.has_records(); }
+bool is_torn(const StoredLog& log) { return log.dropped_bytes() > 0 && log.has_records(); }
+
+// A record that says what reading the log has shown.
+std::string restate(const StoredLog& log, const std::optional<JobIdentity>& job) {
+  const Recovered& state = log.state();
+  const Write same{state.term, state.readable, state.commit, state.last.next(), {}, {},
+                   {},         state.torn};
+  return log_format::make_record(log.end(), same, job).bytes;
+}
+
+// Puts a record of a torn write in its place. A crash at any point leaves one of the two. The room
+// goes first, since with room after it the rest of that write would look like damage.
+Opened record_tear(const fs::path& dir, const StoredLog& log) {
+  const fs::path path = log_path(dir);
+  const uint64_t end = log.end().offset;
+  const std::string record = restate(log, std::nullopt);
+  return reopen_to_write(log.file().descriptor(), path).and_then([&](const Descriptor& file) {
+    const auto cut_at = [&](uint64_t size) -> Result<> {
+      if (::ftruncate(file.get(), size) != 0) return fail_errno("write " + path.string());
+      return write_durably(file, path, size, {});
+    };
+    return cut_at(end + log.dropped_bytes())
+        .and_then([&] { return write_durably(file, path, end, record); })
+        .and_then([&] { return cut_at(end + record.size()); })
+        .and_then([&] { return StoredLog::open_files(dir, file, log.archive_descriptor()); });
+  });
+}
 
 // Replaces the log by a copy of its intact part. Older records are valid as they are, and the new
-// header keeps older releases from misreading new ones. A torn write goes in the same step that
-// records it, so no crash can come between the two.
+// header keeps older releases from misreading new ones.
 Opened renew(const DurableLog::Options& options, const StoredLog& old) {
   const log_format::FileHeader& header = old.header().value();
-  const Recovered& state = old.state();
   const bool restates =
       !old.damage().empty() || is_torn(old) || (options.job && !old.job() && old.has_records());
-  const Write restated{state.term, state.readable, state.commit, state.last.next(), {}, {},
-                       {},         state.torn};
-  const std::string tail =
-      restates ? log_format::make_record(old.end(), restated, options.job).bytes : "";
+  const std::string tail = restates ? restate(old, options.job) : "";
   const fs::path& dir = options.dir;
   return copy_to_draft(old.file().descriptor(), log_path(dir))
       .and_then([&](const Descriptor& draft) {
@@ -111,9 +132,9 @@ Opened recover(const DurableLog::Options& options, const StoredLog* known, std::
     return known != nullptr ? recover(options, nullptr, note) : repair(options, log, note);
   }
   if (header && header->owner == options.owner && header->version == log_format::kVersion &&
-      !header->mended && !is_torn(log)) {
-    return (known != nullptr ? Result<>() : write_tail_again(options.dir, log)).map([&] {
-      return *std::move(found);
+      !header->mended) {
+    return (known != nullptr ? Result<>() : write_tail_again(options.dir, log)).and_then([&] {
+      return is_torn(log) ? record_tear(options.dir, log) : std::move(found);
     });
   }
   // The name may lead to an earlier attempt's copy, or to what must not be overwritten.

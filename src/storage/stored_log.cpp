@@ -96,9 +96,10 @@ Result<> StoredLog::replay() {
   const Result<uint64_t> written = file_.size_without_trailing(log_format::kRoomByte);
   if (!written) return tl::unexpected(written.error());
   return replay_records(*written).map([&] {
-    drops_bytes_ = *written > end_.offset;
-    intact_size_ = drops_bytes_ ? end_.offset : file_.size();
-    state_.torn = state_.torn || drops_bytes_;
+    dropped_bytes_ = *written - std::min(*written, end_.offset);
+    intact_size_ = dropped_bytes_ > 0 ? end_.offset : file_.size();
+    ends_in_room_ = end_.offset + dropped_bytes_ + kRecordHeaderBytes <= file_.size();
+    state_.torn = state_.torn || dropped_bytes_ > 0;
   });
 }
 

@@ -70,12 +70,10 @@ class StoredLog : public LogReader {
   // How much of the file, as it was opened, is to be kept: through end(), and any room if nothing
   // else follows.
   [[nodiscard]] uint64_t intact_size() const { return intact_size_; }
-  // Whether something else did follow: a torn write, or damage.
-  [[nodiscard]] bool drops_bytes() const { return drops_bytes_; }
+  // What else did follow, up to any room: a torn write, or damage.
+  [[nodiscard]] uint64_t dropped_bytes() const { return dropped_bytes_; }
   // A cut passes for a torn write. Only this shows that a copy has every record.
-  [[nodiscard]] bool ends_in_room() const {
-    return intact_size_ >= end_.offset + log_format::kRecordHeaderBytes;
-  }
+  [[nodiscard]] bool ends_in_room() const { return ends_in_room_; }
   // Whether the record can come next: it leaves no hole in the log.
   [[nodiscard]] bool fits(const log_format::Record& record) const;
   // A record of `size` bytes has been made durable at end().
@@ -99,7 +97,8 @@ class StoredLog : public LogReader {
   std::optional<log_format::FileHeader> header_;
   log_format::Place end_;
   uint64_t intact_size_ = 0;
-  bool drops_bytes_ = false;
+  uint64_t dropped_bytes_ = 0;
+  bool ends_in_room_ = false;
   std::string last_record_;
   std::optional<JobIdentity> job_;
   Recovered state_;

@@ -91,6 +91,24 @@ TEST_F(Room, ARecordTornAtAnyByteIsCut) {
   }
 }
 
+TEST_F(Room, ATornWriteIsRecordedInPlaceAndShowsAfterACrashAtAnySync) {
+  const auto bounds = fill({"a", std::string(600, 'b')});
+  dir_.write("log", dir_.read("log").replace(bounds[2] - 100, 100, 100, kRoomByte));
+  EXPECT_TRUE(must(StoredLog::open_read_only(dir_.path()))->ends_in_room());
+  const auto file = id_of(dir_.path() / "log");
+  std::vector<std::string> images;
+  may_sync = [&](int /*file*/) { return !images.emplace_back(dir_.read("log")).empty(); };
+  must(open());
+  may_sync = [](int /*file*/) { return true; };
+  EXPECT_EQ(id_of(dir_.path() / "log"), file);
+  ASSERT_GE(images.size(), 3);
+  for (const std::string& image : images) {
+    dir_.write("log", image);
+    expect_log({"a"}, true);
+    EXPECT_TRUE(must(open())->stored().state().torn);
+  }
+}
+
 TEST_F(Room, ARecordThatLacksAnyOfItsSectorsIsCut) {
   // The lengths put a sector's edge at each byte of the second record's header.
   for (size_t length = 400; length < 460; ++length) {
