@@ -79,10 +79,11 @@ stand_in() {
   await_end --stall 2s --timeout 5s 2>/dev/null
   has_started || [[ $end ]] || status=75
   if [[ ! $end ]] && ((status != 75)); then # it goes on without that node
+    touch "$shared/ran-on" || true
     follow
     [[ $end ]] || ((status == 1)) || status=75
-    ((status)) || [[ ${adding-} ]] || echo "$end" >"$shared/succeeded"
   fi
+  ((status)) || [[ ${adding-} || ! -e $shared/ran-on ]] || echo "$end" >"$shared/succeeded"
   while [[ $end ]] && is_in_grace; do sleep 1; done # results may be on their way
   give_back
 }
@@ -90,6 +91,7 @@ stand_in() {
 follow() { # until the end or a stall, and retires the nodes that Slurm takes away
   local gone retired=
   while [[ -e /proc/$$ ]] && look; do
+    ! is_lost "$home" || touch "$shared"/{first-node-lost,ran-on} || true
     gone=$([[ $nodes ]] && cut -d ' ' -f 1 "$shared/hosts" | grep -vxF "$nodes" | paste -sd ,) || true
     [[ ! $gone || $gone == "$retired" ]] || ! pset retire --force "$gone" || retired=$gone
     sleep 10
