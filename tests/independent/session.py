@@ -145,6 +145,10 @@ class Session:
 
 def _longest_queued(before: dict[str, float]) -> tuple[float, dict[str, float]]:
     """The longest that any thread has waited for a core since `before`, and the new totals."""
-    totals = {task.name: int((task / "schedstat").read_bytes().split()[1]) / 1e9
-              for task in Path("/proc/self/task").iterdir()}
+    totals = {}
+    for task in Path("/proc/self/task").iterdir():
+        try:
+            totals[task.name] = int((task / "schedstat").read_bytes().split()[1]) / 1e9
+        except (FileNotFoundError, ProcessLookupError):
+            continue  # the library's threads for a reconnection come and go
     return max(total - before.get(task, total) for task, total in totals.items()), totals
