@@ -10,8 +10,15 @@ enum class Blow : uint8_t { kCrash, kFreeze, kPowerOff, kKillDaemon, kFreezeDaem
 constexpr const char* kBlowNames[] = {"a crash",         "a freeze",        "a power cut",
                                       "a killed daemon", "a frozen daemon", "a narrow path"};
 
+// Gaps between a tardy port's answers look like a flap, which must not count against a frozen
+// daemon. The elections' time in patience_for() covers the ride-through, but not ARP's retry.
+Duration patience_for_daemon(const Settings& settings, Port port) {
+  const Duration wait = Patience::for_daemon(settings);
+  return port == Port::kTardy ? settings.with_arp(wait) : wait;
+}
+
 // From the blow to the verdict. Unless the evidence is `clean`, a node's may need the slow way.
-Duration patience_for(Blow blow, const Settings& settings, bool clean) {
+Duration patience_for(Blow blow, const Settings& settings, bool clean, Port port) {
   switch (blow) {
     case Blow::kCrash:
       return {};
@@ -22,7 +29,7 @@ Duration patience_for(Blow blow, const Settings& settings, bool clean) {
       if (clean) return settings.longest_silence();
       [[fallthrough]];
     case Blow::kFreezeDaemon:
-      return std::max(Patience::for_daemon(settings),
+      return std::max(patience_for_daemon(settings, port),
                       clean ? Duration() : 2 * settings.touch_span()) +
              settings.election_timeout * (clean ? 1 : 3);
     case Blow::kNarrowPath:
@@ -95,7 +102,7 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
   };
   // A hold that was long on its way ends the test.
   const auto over = [&] { return cluster.held() || !population.member(struck); };
-  const Duration limit = patience_for(blow, cluster.shape().settings, clean) +
+  const Duration limit = patience_for(blow, cluster.shape().settings, clean, daemon.port()) +
                          slack_for(cluster.shape(), rested) +
                          (pivotal ? cluster.shape().settings.election_timeout : 0s);
   require(timeline.run_until(over, limit, 20ms),

@@ -6,6 +6,8 @@
 namespace pset::sim {
 namespace {
 
+constexpr Duration kLongFreeze = 4850ms;  // just within the process timeout
+
 // The parameters are the job's size, and whether the link is the coordinator's or a leaf's.
 class CarrierLoss : public testing::TestWithParam<std::tuple<uint32_t, bool>> {
  protected:
@@ -16,6 +18,10 @@ class CarrierLoss : public testing::TestWithParam<std::tuple<uint32_t, bool>> {
   void cut_for(Duration span, const Machines& side, bool both_ways) {
     const auto cut = stage.cluster.cut(side, stage.cluster.all_but(side), both_ways);
     stage.cluster.timeline().after(span, [this, cut] { stage.cluster.mend(cut); });
+  }
+  void begin_flap(Machine node) {
+    cut_for(500ms, {node}, true);
+    cut_for(500ms + kArpRetry, {node}, false);
   }
   static bool is_stopped(Process* rank) {
     return rank->check({"ocean", Version(1)}) != PSET_STATE_UNCHANGED;
@@ -36,9 +42,7 @@ INSTANTIATE_TEST_SUITE_P(Jobs, CarrierLoss,
 
 TEST_P(CarrierLoss, AFlapCostsNoRankNoTouchAndNoLease) {
   for (int flap = 0; flap < 8; ++flap) {
-    const Machine node = victim();
-    cut_for(500ms, {node}, true);
-    cut_for(500ms + kArpRetry, {node}, false);
+    begin_flap(victim());
     ASSERT_FALSE(stage.eventually([&] { return is_anybody_stopped(); }, 3s)) << flap;
   }
 }
@@ -50,6 +54,15 @@ TEST_P(CarrierLoss, AFlapOfEveryLinkCostsNoTouch) {
     EXPECT_FALSE(stage.eventually([&] { return std::ranges::any_of(ranks, is_stopped); }, 4s))
         << length / 1ms;
   }
+}
+
+TEST_P(CarrierLoss, TouchLeavesTimeForAnElectionAfterTheRetryAndThenEnds) {
+  const Machine node = victim();
+  stage.population.excuse(node);
+  stage.cluster.isolate({node});
+  const auto stopped = [&] { return is_stopped(ranks[node]); };
+  EXPECT_FALSE(stage.eventually(stopped, 2700ms));
+  EXPECT_TRUE(stage.eventually(stopped, 250ms));
 }
 
 TEST_P(CarrierLoss, TheLastNodeBackFromASwitchsRestartStays) {
@@ -64,6 +77,42 @@ TEST_P(CarrierLoss, TheLastNodeBackFromASwitchsRestartStays) {
 TEST_P(CarrierLoss, ALostNodeGoesOnceTheRetryIsOver) {
   stage.power_off(victim());
   EXPECT_TRUE(stage.eventually([&] { return stage.version("ocean") == 2; }, 750ms + kArpRetry));
+}
+
+// Each fault is within its limit, though together they keep the daemon unheard for 6.45 s.
+TEST_P(CarrierLoss, AFlapAndThenAFreezeEvictNobody) {
+  const Machine node = victim();
+  begin_flap(node);
+  stage.run_for(500ms + kArpRetry);
+  stage.daemon(node).pause();
+  stage.run_for(kLongFreeze);
+  stage.daemon(node).resume();
+  stage.settle();
+  EXPECT_EQ(stage.version("ocean"), 1);
+}
+
+TEST_P(CarrierLoss, AFreezeAndThenAFlapEvictNobody) {
+  const Machine node = victim();
+  stage.daemon(node).pause();
+  stage.run_for(kLongFreeze);
+  begin_flap(node);
+  stage.daemon(node).resume();
+  stage.run_for(2s);
+  stage.settle();
+  EXPECT_EQ(stage.version("ocean"), 1);
+}
+
+// Until the verdict, others see just what they see of a flap and then a freeze.
+TEST_P(CarrierLoss, ADeadDaemonWhosePortFeignsAFlapGainsOnlyThatTime) {
+  const Machine node = victim();
+  stage.population.excuse(node);
+  stage.daemon(node).set_port(Port::kDropping);
+  stage.kill_daemon(node);
+  stage.run_for(500ms + kArpRetry);
+  stage.daemon(node).set_port(Port::kSquatted);
+  stage.run_for(kLongFreeze);
+  EXPECT_EQ(stage.version("ocean"), 1);
+  EXPECT_TRUE(stage.eventually([&] { return stage.version("ocean") == 2; }, 750ms));
 }
 
 }  // namespace
