@@ -22,3 +22,15 @@ So touch has two election timeouts more, and 40 of 40 passed. A later step-down 
 **Left.** That series of flaps with another writer. The node sends no packet for as long as it lasts, just like a dead one.
 Behind a gateway the node's [own packets](bugs/flap-behind-a-gateway.md) can do the same: three flaps 0.6 s apart evicted in 2 of 64 runs, at a load of 146 on 32 cores. Those two were not traced.
 The expected failure forces that race, in place of a test that mostly passed.
+
+**What guards each part.** Each was taken out in turn, and these tests then failed.
+
+| Taken out | Test |
+| --- | --- |
+| The whole wait | `CarrierLoss.AFlapCostsNoRank…`, `AFlapOfEveryLink…` |
+| The verdict's wait | `CarrierLoss.TheLastNodeBack…` |
+| Touch's two election timeouts | `CarrierLoss.TouchLeavesTime…` |
+| The muting, or only `SO_DONTROUTE` | `test_a_daemon_without_a_carrier_does_not_ask_for_its_gateway` |
+
+The simulator can't play a silence of 1.5 s behind a firewall that drops new links. It closes a stalled link after the idle time and has no standby take over, so its nodes stay apart.
+Real daemons rode out a flap of 0.45 s there, with another program's write at its end, in 4 of 4 runs.

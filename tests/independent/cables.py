@@ -73,3 +73,7 @@ class Cable:
         change, unless it is asked about the link."""
         _tell_link(RTM_SETLINK, self._port, IFF_UP if on else 0, IFF_UP)
         _tell_link(RTM_GETLINK, self.name)
+
+    def arp_requests(self) -> list[str]:
+        """A line for each neighbour that has been asked for, and has not answered yet."""
+        return ip(f"neighbour show dev {self.name} nud incomplete").splitlines()

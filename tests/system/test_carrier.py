@@ -109,6 +109,29 @@ def test_a_flap_in_which_another_program_writes_stops_nobody(cabled, request, ga
     job.assert_unharmed()
 
 
+@pytest.mark.parametrize("firewall", [False, True], ids=["open", "firewall"])
+def test_a_daemon_without_a_carrier_does_not_ask_for_its_gateway(cabled, request, firewall):
+    """Behind a firewall it keeps its last links, so TCP's retries must be silenced too."""
+    if ran_in_own_network(request, SETUP):
+        return
+    job = cabled(gateway=True)
+    if firewall:
+        drop_new_links()
+        time.sleep(2 * FIREWALL_CHECK_S)
+        job.flap()  # uses up the standby links
+        time.sleep(FIREWALL_CHECK_S)
+    drop_packets([(job.peers, [host(job.node)])])
+    time.sleep(0.11)  # so that TCP has something to repeat
+    job.cable.set_carrier(False)
+    # A packet may leave just as the carrier goes. A daemon that has answered has seen the loss.
+    job.job.status(job.node)
+    ip(f"neighbour flush dev {job.cable.name}")
+    time.sleep(RIDE_THROUGH_S)
+    assert not job.cable.arp_requests()
+    job.write_to_all()
+    assert job.cable.arp_requests(), "the rig shows no request"
+
+
 @pytest.mark.xfail(reason="each of ARP's retries falls into the next flap, so the node is never "
                    "heard", match="ranks were stopped")
 def test_quick_flaps_in_which_another_program_writes_stop_nobody(cabled, request):

@@ -18,6 +18,8 @@ FAULTS = {
     "AnUntetheredProcess": ("without its tether, a dead process looks like a frozen one",
                             "Actual: { 1, 2, 3 }"),
     "ASlowElectionEnds": ("only a coordinator can raise a lease's ceiling", "sound.node"),
+    "ACoordinatorThatFreezes": ("the beat after a stall puts off elections, but renews no touch",
+                                "is_out_of_touch"),
     "HeavyLossInADeepTree": ("now and then, no path carries a beat for a node timeout",
                              "is_ever_out_of_touch"),
 }

@@ -72,6 +72,7 @@ TEST_F(KeepaliveTest, CallsNobodyWhileItsParentHasNoBeatsEither) {
 TEST_F(KeepaliveTest, KeepsAskingOnlyItsParentOnceItsCallsAreUsedUp) {
   while (has_calls_left()) next_pings();
   for (int turn = 0; turn < 100; ++turn) {
+    ASSERT_NE(keepalive_.deadline(), kNever);
     ASSERT_THAT(next_pings(), ElementsAre(address_of(8)));
     EXPECT_FALSE(keepalive_.wants_probe(address_of(8)));
   }

@@ -70,6 +70,23 @@ TEST(OpenFaults, DISABLED_ASlowElectionEndsNoSoundNodesLease) {
   EXPECT_FALSE(stage.eventually([&] { return sound.node().lease().until <= sound.now(); }));
 }
 
+TEST(OpenFaults, DISABLED_ACoordinatorThatFreezesJustAfterAStallOfAllStopsNobody) {
+  for (Duration rest = 20ms; rest <= 200ms; rest += 20ms) {
+    Stage stage({.nodes = 5}, ocean_of(5));
+    Process* const rank = stage.attach_ranks(5).at(stage.leaves().at(0));
+    const auto is_out_of_touch = [&] {
+      return rank->check({"ocean", Version(1)}) == PSET_STATE_OUT_OF_TOUCH;
+    };
+    stage.run_for(1s);
+    for (Daemon& daemon : stage.cluster.daemons()) daemon.pause();
+    stage.run_for(300ms);
+    for (Daemon& daemon : stage.cluster.daemons()) daemon.resume();
+    stage.run_for(rest);
+    stage.daemon(stage.coordinator()).pause();
+    EXPECT_FALSE(stage.eventually(is_out_of_touch, 2s)) << "after a rest of " << rest / 1ms;
+  }
+}
+
 // The simulator repeats nothing that is lost, so this is harsher than the same loss under TCP.
 TEST(OpenFaults, DISABLED_ATotalRestartUnderHeavyLossEndsInTime) {
   Stage stage({.nodes = 60}, ocean_of(1));

@@ -78,7 +78,11 @@ TEST_P(Touch, OutlastsAStallOfAllAndThenAFrozenCoordinator) {
   stage.run_for(1s);
   const Machine frozen = stage.coordinator();
   stage.daemon(frozen).pause();
-  expect_for(3s, stage.cluster.all_but({frozen}), PSET_STATE_UNCHANGED);
+  const Machines others = stage.cluster.all_but({frozen});
+  // A simulated election takes no time, so it must leave room for a real one.
+  expect_for(750ms, others, PSET_STATE_UNCHANGED);
+  EXPECT_NE(stage.coordinator(), frozen);
+  expect_for(3s, others, PSET_STATE_UNCHANGED);
 }
 
 TEST_P(Touch, IsNotProlongedByADaemonThatFreezesDuringACut) {
