@@ -229,9 +229,9 @@ void Crew::report(const Ranks::Ended& ended, Time now) {
   present_->wire_up.note_exit(ended.position, verdict.kind == kFinished);
   if (verdict.kind == kFinished || verdict.kind == kExited || verdict.kind == kSignalled) {
     events_.emplace_back(RankExited{rank, verdict.status, present_->wire_up.stage(ended.position),
-                                    verdict.kind == kSignalled, ago});
+                                    verdict.kind == kSignalled, ago, now});
   } else {
-    events_.emplace_back(RankFailed{verdict.kind, rank, verdict.status, ago});
+    events_.emplace_back(RankFailed{verdict.kind, rank, verdict.status, ago, now});
   }
 }
 

@@ -128,7 +128,8 @@ void Machine::on(const RankExited& exited) {
   }
   if (exited.status != 0) {
     const Kind kind = exited.killed ? Kind::kSignalled : Kind::kExited;
-    fail({kind, exited.rank, exited.status, {}, never_ran(exited) && has_newcomers_}, exited.ago);
+    fail({kind, exited.rank, exited.status, {}, never_ran(exited) && has_newcomers_},
+         exited.ago + (clocks_.now - exited.as_of.value_or(clocks_.now)));
   }
 }
 
@@ -137,7 +138,8 @@ void Machine::on(const RankFailed& failed) {
     fail_after_end({failed.kind, failed.rank, failed.status});
   if (!has_ranks() || exit_status_ || doubt_) return;
   if (failed.at_start && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
-  fail({failed.kind, failed.rank, failed.status}, failed.ago);
+  fail({failed.kind, failed.rank, failed.status},
+       failed.ago + (clocks_.now - failed.as_of.value_or(clocks_.now)));
 }
 
 void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < world_.nodes.size(); }

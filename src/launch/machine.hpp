@@ -46,6 +46,7 @@ struct RankExited {
   Stage stage = Stage::kUnknown;
   bool killed = false;
   Duration ago{};
+  std::optional<Time> as_of;  // from when that counts, if not from this step
 };
 
 // Any other trouble with a rank.
@@ -54,7 +55,8 @@ struct RankFailed {
   uint32_t rank = 0;
   int status = 1;
   Duration ago{};
-  bool at_start = false;  // of a PMIx server: it never worked
+  std::optional<Time> as_of;  // from when that counts, if not from this step
+  bool at_start = false;      // of a PMIx server: it never worked
 };
 
 // A rank has called MPI_Init.

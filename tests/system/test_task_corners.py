@@ -111,9 +111,11 @@ def test_no_program_that_has_yet_to_attach_outlives_pset_run(job, ranks, wrapper
             job.until(f"up{rank}")
         run.kill()
         run.wait(PATIENCE_S)
+        # Without `go`, only a kill ends them.
+        pids = [pid_in(job, f"pid{rank}") for rank in range(ranks)]
+        eventually(lambda: not any(map(is_running, pids)))
     finally:
         job.mark("go")
-    eventually(lambda: not any(is_running(pid_in(job, f"pid{rank}")) for rank in range(ranks)))
     assert not (job.cluster.folder / "results").exists(), "it wrote"
 
 
