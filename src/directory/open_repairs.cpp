@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/lists.hpp"
-#include "directory/holders.hpp"
 
 namespace pset {
 namespace {
@@ -71,9 +70,8 @@ std::vector<OpenRepairs::Repair> OpenRepairs::find_repairs(Index index, const Ch
   std::vector<std::vector<size_t>> sets_of(lost.size());  // as places in change.sets
   for (size_t place = 0; place < change.sets.size(); ++place) {
     const SetPointer set = before.find(change.sets[place].set.name);
-    const IdSet holders = set ? holders_of(set->members) : IdSet();
     for (size_t one = 0; one < lost.size(); ++one) {
-      if (holders.contains(lost[one].process)) sets_of[one].push_back(place);
+      if (set && set->members.rank_of(lost[one].process)) sets_of[one].push_back(place);
     }
   }
   std::map<std::vector<size_t>, std::vector<ProcessId>> alike;
