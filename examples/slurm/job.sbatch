@@ -78,6 +78,10 @@ stand_in() {
   touch "$shared/first-node-lost" || true
   await_end --stall 2s --timeout 5s 2>/dev/null
   has_started || [[ $end ]] || status=75
+  if [[ ! $end && ! -S $PSET_DIR/admin.sock ]]; then # only a node with a daemon can see a stall
+    sleep 30
+    [[ -e $shared/ran-on ]] || end_in "$shared" || status=75
+  fi
   if [[ ! $end ]] && ((status != 75)); then # it goes on without that node
     touch "$shared/ran-on" || true
     follow
