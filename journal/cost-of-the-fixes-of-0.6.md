@@ -15,3 +15,18 @@ Each run's median is in ms, and the worst sample of all is in brackets. Only the
 
 The one clear cost is the wait for the old lease in place. The other two losses of a node were slower by about 25 and 70 ms, which is untraced,
 and within what such few samples vary by. The fixes were not timed one by one, and neither were checkpoints in memory.
+
+## With the fixes of hangs and false evictions
+
+The same method, at commit 4e433c7. The machine's cores were stolen more during the newer runs: for 32 to 81 s a run, against 7 to 30.
+
+| Case | 0.5.0 | 4e433c7 |
+| --- | --- | --- |
+| A crash, 2,500 nodes | 73, 65, 76 (106) | 157, 137, 85 (262) |
+| A lost node, 2,500 nodes, on loopback | 661, 674, 658 (689) | 765, 716, 719 (789) |
+| The MPI library, a kill | 47, 68, 63 (82) | 56, 59, 42 (79) |
+| The MPI library, a silent node | 654, 664, 638 (674) | 2,046, 2,136, 2,136 (2,218) |
+| Restarting, a kill | 171, 169, 161 (177) | 157, 179, 180 (184) |
+| Restarting, a silent node | 1,094, 1,102, 1,142 (1,143) | 2,255, 2,294, 2,266 (2,335) |
+
+The silent nodes show the [ARP wait](arp-wait.md). The slower crash is not traced. By reading, each daemon listed every repaired set's members at a loss, which it has not done since.
