@@ -4,9 +4,9 @@
 #define nearly_all(set, voters) (100 * count((set) & (voters)) >= PERCENT * count(voters))
 
 #ifdef DROP_READABLE
-#define enough_readable(w, voters, absent) true
+#define enough_readable(w, heard, voters) true
 #else
-#define enough_readable(w, voters, absent) majority(tally[w].readable & ~(absent), voters)
+#define enough_readable(w, heard, voters) majority(tally[w].readable & (heard), voters)
 #endif
 
 #ifdef DROP_PRESENT
@@ -27,23 +27,27 @@
 #define enough_heard(heard, voters) nearly_all(heard, voters)
 #endif
 
-#define everyone(heard, voters, absent) \
-  (every_seat(heard, voters, absent) && enough_heard(heard, voters))
+#define everyone(w, heard, voters, absent) (every_seat(heard, voters, absent) && \
+  enough_heard(heard, voters) && enough_readable(w, heard, voters))
+
+#ifdef DROP_SYNCED_PRESENT
+#define enough_synced(w, voters, absent) majority(tally[w].yes, voters)
+#else
+#define enough_synced(w, voters, absent) majority(tally[w].yes & ~(absent), voters)
+#endif
 
 #if !defined(STALLS)
 #define by_assent(w, voters, absent) false
-#elif defined(DROP_SYNCED_PRESENT)
-#define by_assent(w, voters, absent) \
-  (everyone(assenting(w), voters, absent) && enough_readable(w, voters, 0))
 #elif defined(DROP_ASSENT)
-#define by_assent(w, voters, absent) enough_readable(w, voters, absent)
+#define by_assent(w, voters, absent) \
+  (enough_readable(w, assenting(w), voters) && enough_synced(w, voters, absent))
 #else
 #define by_assent(w, voters, absent) \
-  (everyone(assenting(w), voters, absent) && enough_readable(w, voters, absent))
+  (everyone(w, assenting(w), voters, absent) && enough_synced(w, voters, absent))
 #endif
 
-#define second_case(w, voters, absent) (by_assent(w, voters, absent) || \
-  (everyone(tally[w].yes, voters, absent) && enough_readable(w, voters, 0)))
+#define second_case(w, voters, absent) \
+  (by_assent(w, voters, absent) || everyone(w, tally[w].yes, voters, absent))
 
 #ifdef DROP_EVERY_NAMED
 #define every_named(w, voters) true
@@ -124,6 +128,7 @@ inline agree(w, in_good_standing) {
 #ifdef STALLS
   if
   :: me.stalled ->
+     tally[w].readable = tally[w].readable | me.readable << me.seat;
      suspect = tally[w].assent;
      tally[w].assent = 255;
      weigh(w, w);

@@ -11,8 +11,13 @@
 namespace pset {
 namespace {
 
-// For a coordinator whose clock is behind the last skip.
-constexpr uint64_t kLeastSkip = 1'000'000'000;
+// A clock that is behind the last skip still gives the floor its last twelve digits. A fixed step
+// would be taken again by the next skip, if this one's entry were lost.
+Version floor_after(Version floor, VersionSkip skip) {
+  constexpr uint64_t kLap = 1'000'000'000'000;
+  if (skip.beyond > floor) return skip.beyond;
+  return Version(skip.beyond.value + ((floor.value - skip.beyond.value) / kLap + 1) * kLap);
+}
 
 struct PackedName {
   PackedSet last;
@@ -174,9 +179,7 @@ Result<> View::apply(Index index, const Change& change) {
   }
   for (Name& name : names) store(std::move(name));
   if (!names.empty()) epoch_ = epoch_.next();
-  if (change.skip)
-    floor_ =
-        change.skip->beyond > floor_ ? change.skip->beyond : Version(floor_.value + kLeastSkip);
+  if (change.skip) floor_ = floor_after(floor_, *change.skip);
 
   for (const Met& met : change.met) {
     const Name* name = look_up(met.set.name);

@@ -65,5 +65,21 @@ TEST(Set, SurvivesItsEncoding) {
   EXPECT_EQ(ids_of(*copy), (Ids{1, 0, 3, 4, 5, 6}));
 }
 
+// The second skip and its versions are lost, so the third begins from the same view.
+TEST(View, SkipsBySlowClocksGiveOtherVersionsThanALostOneDid) {
+  constexpr uint64_t kSecond = 1'000'000;
+  constexpr uint64_t kFastClock = 1'799'483'400 * kSecond;
+  View kept = Job(kCoupled, 6).view();
+  ASSERT_TRUE(kept.apply(Index(100), {.skip = VersionSkip{Version(kFastClock)}}));
+  const auto first_after_skip = [&](uint64_t clock) {
+    View view = kept;
+    EXPECT_TRUE(view.apply(Index(101), {.skip = VersionSkip{Version(clock)}}));
+    return view.next_version("ocean").value;
+  };
+  const uint64_t lost = first_after_skip(kFastClock - 3600 * kSecond);
+  EXPECT_GT(lost, kFastClock + kSecond);
+  EXPECT_GT(first_after_skip(kFastClock - 3590 * kSecond), lost + kSecond);
+}
+
 }  // namespace
 }  // namespace pset::test
