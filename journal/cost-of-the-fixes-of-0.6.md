@@ -29,4 +29,10 @@ The same method, at commit 4e433c7. The machine's cores were stolen more during 
 | Restarting, a kill | 171, 169, 161 (177) | 157, 179, 180 (184) |
 | Restarting, a silent node | 1,094, 1,102, 1,142 (1,143) | 2,255, 2,294, 2,266 (2,335) |
 
-The silent nodes show the [ARP wait](arp-wait.md). The slower crash is not traced. By reading, each daemon listed every repaired set's members at a loss, which it has not done since.
+The silent nodes show the [ARP wait](arp-wait.md). At a loss each daemon also listed every repaired set's members.
+Without that, with `--rounds 9` and with no stolen cores, the rows were these. The two causes were not told apart.
+
+| Case | 0.5.0 | 472a7d4 |
+| --- | --- | --- |
+| A crash, 2,500 nodes | 63, 62, 64 (72) | 67, 71, 70 (86) |
+| A lost node, 2,500 nodes, on loopback | 676, 670, 670 (705) | 704, 661, 700 (715) |

@@ -4,8 +4,10 @@
 - **Showed as** the same next version after two skips from one view, ten seconds apart. It takes three recoveries: the first by a clock that is ahead, or in the same second as the others,
   and a third that loses the second.
 - **Cause.** A skip whose clock was not beyond the floor added a fixed step, and the clock counted whole seconds.
-- **Fix.** The clock counts microseconds, and a slow one still gives the floor its last twelve digits. So every skip's numbers follow from its own clock.
+- **Fix.** A slow clock still gives the floor its last twelve digits. So every skip's numbers follow from its own clock.
 - **Not chosen.** Adding the whole clock to the floor passes 2^53 after five skips, which readers of JSON can't hold.
 - **What no rule can do.** A lost skip by a fast clock leaves no trace, so the next one can be lower. It is another number all the same.
-- **Cost.** The numbers no longer end in `000001`.
+- **Cost.** None.
 - **Test.** `View.SkipsBySlowClocks…`, seen to fail without the fix.
+- **Open.** Clocks are read in whole seconds, so two skips whose coordinators' clocks show the same second still coincide. Microseconds were tried and undone:
+  the drill and the independent check find a skip by its multiple of a million, and must first learn another way.

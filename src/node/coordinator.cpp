@@ -11,7 +11,7 @@ namespace {
 // Lost entries may hold an earlier skip, so only the clock is beyond all of their versions: no name
 // gets a million in a second.
 std::string skip_versions(Duration wall_time) {
-  const int64_t count = wall_time / std::chrono::microseconds(1);
+  const int64_t count = std::chrono::ceil<std::chrono::seconds>(wall_time).count() * 1'000'000;
   return encode(Batch{{Change{.skip = VersionSkip{Version(std::max<int64_t>(count, 0))}}}});
 }
 
