@@ -73,13 +73,22 @@ void name_senders(int socket) {
   setsockopt(socket, SOL_SOCKET, SO_PASSCRED, &yes, sizeof yes);
 }
 
-ssize_t receive(int socket, void* bytes, size_t size, ucred& sender) {
+ssize_t receive(int socket, void* bytes, size_t size, ucred& sender, Descriptor* pidfd) {
   iovec part{bytes, size};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof sender)> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof sender) + CMSG_LEN(sizeof(int))> control{};
   msghdr message{nullptr, 0, &part, 1, control.data(), control.size()};
-  const ssize_t count = recvmsg(socket, &message, MSG_DONTWAIT);
-  const cmsghdr* header = count >= 0 ? CMSG_FIRSTHDR(&message) : nullptr;
-  if (header != nullptr) std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
+  const ssize_t count = recvmsg(socket, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (count < 0) return count;
+  for (auto* header = CMSG_FIRSTHDR(&message); header; header = CMSG_NXTHDR(&message, header)) {
+    if (header->cmsg_type == SCM_CREDENTIALS) {
+      std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
+      continue;
+    }
+    int number = -1;
+    std::memcpy(&number, CMSG_DATA(header), sizeof number);
+    Descriptor passed(number);  // one of the sender's own choosing is closed
+    if (header->cmsg_type != SCM_RIGHTS && pidfd != nullptr) *pidfd = std::move(passed);
+  }
   return count;
 }
 

@@ -63,8 +63,9 @@ class Connection {
 
 // From now on the kernel tells who wrote what is received on this socket.
 void name_senders(int socket);
-// As recv(), without blocking.
-[[nodiscard]] ssize_t receive(int socket, void* bytes, size_t size, ucred& sender);
+// As recv(), without blocking. The sender's `pidfd` comes on a socket that asks for pidfds.
+[[nodiscard]] ssize_t receive(int socket, void* bytes, size_t size, ucred& sender,
+                              Descriptor* pidfd = nullptr);
 
 // Blocks until all is written, or the descriptor fails.
 // False, with errno set, if it can't.

@@ -5,7 +5,7 @@
 
 namespace pset::launch {
 
-void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
+void RankProgram::hear(pid_t sender, const Report& report, Time sent, Descriptor pidfd) {
   using enum Report::Kind;
   const pid_t subject = report.child != 0 ? report.child : sender;
   const Exit exit = Exit::from_wait(subject, report.value);
@@ -48,6 +48,7 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent) {
              (report.kind == kCannotRedirect && !has_called_init())) {
     note_suspect({exit, sent});
   }
+  if (pidfd && watches_.contains(sender)) watches_[sender].pidfd = std::move(pidfd);
 }
 
 // A group's members may be gone before we can ask who they were.

@@ -21,8 +21,8 @@ namespace pset::launch {
 
 class RankProgram {
  public:
-  // `sent` is when, by our clock.
-  void hear(pid_t sender, const Report& report, Time sent);
+  // `sent` is when, by our clock. `pidfd` is the sender's, if one came with the report.
+  void hear(pid_t sender, const Report& report, Time sent, Descriptor pidfd = {});
   // Of any process; it may be another rank's.
   void note_reaped(const Exit& exit, Time now);
   // A process of this rank, or else of another, sends SIGKILL. `target` is as kill() takes it.

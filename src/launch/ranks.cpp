@@ -140,13 +140,14 @@ void Ranks::hear_reports() {
   // bounds are for a program whose clock is faked.
   constexpr Duration kLongestWay = std::chrono::seconds(1);
   const Time earliest = std::exchange(heard_, current_time()) - kLongestWay;
-  for (const auto& [sender, report] : reports_.take()) {
-    if (report.position < started_)
-      hear(ranks_[report.position], sender, report, time_of(report, earliest, current_time()));
+  for (auto& [sender, report, pidfd] : reports_.take()) {
+    if (report.position >= started_) continue;
+    const Time sent = time_of(report, earliest, current_time());
+    hear(ranks_[report.position], sender, report, sent, std::move(pidfd));
   }
 }
 
-void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent) {
+void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent, Descriptor pidfd) {
   const bool introduces = report.kind <= Report::Kind::kCallsInit;
   const bool adds = report.kind == Report::Kind::kLoadsMpi ||
                     report.kind == Report::Kind::kSuspectEnded ||
@@ -161,7 +162,7 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent) {
   if (introduces || report.kind == Report::Kind::kLoadsMpi) has_seen_program_ = true;
   if (report.kind == Report::Kind::kDropsLibrary) lacks_library_ = true;
   if (report.kind == Report::Kind::kAborts) rank.aborted = sent;
-  rank.program.hear(sender, report, sent);
+  rank.program.hear(sender, report, sent, std::move(pidfd));
   if (report.kind <= Report::Kind::kExecs) rank.warnings.hear(sender, report);
   if (report.kind == Report::Kind::kSharedHandler) {
     rank.warnings.hear(

@@ -106,7 +106,7 @@ class Ranks {
 
   void hear_warden();
   void hear_reports();
-  void hear(Rank& rank, pid_t sender, const Report& report, Time sent);
+  void hear(Rank& rank, pid_t sender, const Report& report, Time sent, Descriptor pidfd = {});
   [[nodiscard]] std::optional<Verdict> verdict_on(size_t position);
   void owe_to_starting(int signal);
   void note_start(const RankStarted& started);

@@ -11,6 +11,13 @@ namespace pset::launch {
 
 class Reports {
  public:
+  struct Received {
+    pid_t sender = 0;
+    Report report;
+    // Of a program that introduces itself. It may be reaped before we could open one.
+    Descriptor pidfd;
+  };
+
   [[nodiscard]] static Result<Reports> open();
 
   // The value of kLauncherVariable for one rank.
@@ -18,8 +25,8 @@ class Reports {
   // Adds this socket to what the launcher's setting() has given.
   void name_as_warden(std::string& setting) const;
   [[nodiscard]] int descriptor() const { return socket_.get(); }
-  // Those that have come, each with its sender.
-  [[nodiscard]] std::vector<std::pair<pid_t, Report>> take() const;
+  // Those that have come.
+  [[nodiscard]] std::vector<Received> take() const;
 
  private:
   std::string name_;

@@ -123,7 +123,7 @@ class Warden {
 
  private:
   void tie_groups() {
-    for (const auto& [leader, report] : reports_.take()) ties_.tie_group_of(leader);
+    for (const Reports::Received& leads : reports_.take()) ties_.tie_group_of(leads.sender);
     if (current_time() < sweep_at_) return;
     ties_.sweep();
     sweep_at_ = current_time() + kTieInterval;

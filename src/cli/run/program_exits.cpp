@@ -48,7 +48,7 @@ void ProgramExits::prepare(size_t task, launch::Variables& variables) const {
 
 bool ProgramExits::collect(const std::vector<launch::Exit>& orphans) {
   const auto reports = reports_.take();
-  for (const auto& [sender, report] : reports) hear(sender, report);
+  for (const auto& [sender, report, pidfd] : reports) hear(sender, report);
   for (const launch::Exit& exit : orphans) processes_[exit.pid].reaped = exit;
   settle_candidates();
   return !reports.empty() || !orphans.empty();

@@ -11,6 +11,7 @@ import sys
 
 import pytest
 from harness import eventually, stat_fields
+from task_job import KERNEL
 from test_launch_program import WHOLE, await_both, only, start  # noqa: F401
 
 # Each runs the commands in turn.
@@ -54,6 +55,22 @@ def test_a_job_ends_as_it_was_staged(start, model, wrapper, order, death, moment
     assert death == "none" or "rank 1 (" in errors
     if status == 0:
         assert {f"result{restarts}0", f"result{restarts}1"} <= set(world.output.read_text().split())
+
+
+@only("open-mpi-4")
+@pytest.mark.skipif(KERNEL < [6, 17], reason="this kernel's pidfds tell no status of a sender")
+def test_a_kill_is_seen_though_the_program_is_reaped_before_its_launcher_hears_of_it(
+        start, model):  # noqa: F811
+    world = start(WRAPPERS["static"]([
+        f"{model} say=ready await=go", f"{model} !raise=9 {WHOLE}", "touch over$PSET_WORLD_RANK",
+        f"{model} {WHOLE}"]), "--node-timeout=30s", "--process-timeout=60s")
+    await_both(world, "ready")
+    folder, launcher = world.cluster.folder, world.launcher_pid(1)
+    os.kill(launcher, signal.SIGSTOP)
+    (folder / "go").touch()
+    eventually((folder / "over1").exists)
+    os.kill(launcher, signal.SIGCONT)
+    assert world.status() == 0 and "killed by SIGKILL" in world.errors.read_text()
 
 
 @only("open-mpi-4")
