@@ -43,10 +43,10 @@ bool Handover::is_awaited() {
   if (last) store_.note_committed(last->id);
   const CheckpointId id = checkpoint_to_keep(in_touch);
   const bool is_lost = last && last->id == id && last->fate == MemoryCheckpoint::Fate::kLost;
-  if (is_lost || status_->ended || status_->ending || std::ranges::none_of(roster, stays) ||
-      threads_.stop_descriptor() < 0) {
+  if (is_lost || status_->ended || status_->ending || threads_.stop_descriptor() < 0) return false;
+  // An old roster may lack a spare, which finds us through the log for as long as daemons run.
+  if (std::ranges::none_of(roster, stays) && (in_touch || have_daemons_gone(*status_)))
     return false;
-  }
   bool awaited = false;
   for_each_number(store_.ranks_of(id), [&](uint32_t rank) {
     if (safe_.contains({id, rank})) return;
@@ -60,6 +60,18 @@ bool Handover::is_awaited() {
   }
   // A commit on another thread may just have dropped the parts that we looked for.
   return awaited || store_.committed() > id;
+}
+
+bool Handover::have_daemons_gone(const admin::Status& status) {
+  if (!daemons_) {
+    std::vector<Address> others;
+    for (const admin::Seat& seat : status.roster) {
+      if (!seat.retired && seat.host.address != status.host.address)
+        others.push_back(seat.host.address);
+    }
+    daemons_.emplace(status.host.address, std::move(others));
+  }
+  return daemons_->finds_no_majority();
 }
 
 // Out of touch, the first checkpoint that we hold may have been committed without our hearing.

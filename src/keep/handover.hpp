@@ -5,6 +5,7 @@
 #include "keep/store.hpp"
 #include "keep/threads.hpp"
 #include "local/admin.hpp"
+#include "wire/port_survey.hpp"
 
 namespace pset::keep {
 
@@ -20,6 +21,7 @@ class Handover {
   [[nodiscard]] bool is_awaited();
 
  private:
+  [[nodiscard]] bool have_daemons_gone(const admin::Status& status);
   [[nodiscard]] CheckpointId checkpoint_to_keep(bool in_touch) const;
   // It needs the lock.
   void start_asking(Address peer, CheckpointId id);
@@ -28,6 +30,7 @@ class Handover {
   Store& store_;
   size_t next_seat_ = 0;
   Time roster_due_;
+  std::optional<PortSurvey> daemons_;  // the other nodes'
   std::mutex mutex_;
   std::optional<admin::Status> status_;  // the last that the daemon gave
   std::set<Address> asking_;

@@ -8,6 +8,7 @@ import time
 import pytest
 from harness import BIN, PATIENCE_S, eventually, is_running
 from kept_world import RANK, WITH_PSET, Job, restored
+from launched_nodes import Nodes
 
 import pset
 
@@ -259,6 +260,21 @@ def test_a_launcher_whose_daemon_has_gone_hands_over_the_last_copies(start_job, 
         file.unlink()
     assert job.next_world() == restored(10)
     eventually(lambda: not is_running(leaving))
+
+
+def test_a_leaver_without_a_daemon_stays_for_a_spare_that_it_has_not_heard_of(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin(layout='[[set]]\nname = "coupled"\nranks = "0"\n')
+    words = "--keep=1M", "--grace=10m", "sh", "-c", f"""
+        [ $PSET_RESTARTS = 0 ] || exec echo kept ${{PSET_KEPT-nothing}}
+        echo a >$PSET_KEEP/next/a; {BIN}/pset keep 10; exec sleep 600"""
+    leaver = nodes.launch(1, *words)
+    nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
+    nodes.job.kill(1)
+    leaver.terminate()
+    time.sleep(8)  # for the launcher to give its daemon up, and to leave if it would
+    nodes.launch(2, *words)
+    assert nodes.status_of(2) == 0 and "kept 10" in nodes.output()
+    assert nodes.status_of(1) == 128 + signal.SIGTERM
 
 
 def test_leavers_without_daemons_hand_over_what_was_committed_as_they_left(start_job, preload):
