@@ -41,6 +41,7 @@ struct Window {
   std::shared_ptr<Generation> generation;
   size_t earlier_failures = failed_ranks().size();
   std::atomic<bool> is_damaged = false;
+  std::atomic<size_t> open_transfers = 0;  // their ends may write to a caller's stack
 
   // From then on a lock may be a dead rank's, and a transfer may have been cut short.
   bool has_met_death() const {
@@ -67,6 +68,9 @@ Operations real;
 std::atomic<bool> has_channels = false;
 thread_local std::shared_ptr<Window> being_made;
 thread_local bool lacks_segment = false;
+thread_local Window* awaited = nullptr;
+
+struct WaitInVain {};
 
 // Whoever gets true must end it.
 bool claim(Transfer* transfer) {
@@ -80,6 +84,7 @@ void finish(void* transport, void* endpoint, void* local, void* local_key, void*
   if (!claim(transfer)) return;
   transfer->complete(transport, endpoint, local, local_key, transfer->context, transfer->data,
                      status);
+  --transfer->window->open_transfers;
   delete transfer;
 }
 
@@ -95,6 +100,7 @@ int begin(void* channel, void* endpoint, void* local, uint64_t remote, void* loc
   auto* const transfer =
       new Transfer{window, endpoint, local, local_key, kGets ? bytes : 0, complete, context, data};
   transfers.insert(transfer);
+  ++window->open_transfers;
   const auto call = real.*kOperation;
   lock.unlock();
   const int outcome = is_in_vain ? kUnreachable
@@ -108,6 +114,7 @@ int begin(void* channel, void* endpoint, void* local, uint64_t remote, void* loc
     return MPI_SUCCESS;
   }
   if (outcome == MPI_SUCCESS || !claim(transfer)) return MPI_SUCCESS;
+  --window->open_transfers;
   delete transfer;
   return outcome;
 }
@@ -130,14 +137,31 @@ int end_cut_transfers() {
     std::memset(cut->local, 0, cut->bytes_to_get);
     cut->complete(nullptr, cut->endpoint, cut->local, cut->local_key, cut->context, cut->data,
                   MPIX_ERR_PROC_FAILED);
+    --cut->window->open_transfers;
   }
   return 0;
 }
 
-int unless_damaged(MPI_Win handle, int error) {
+std::shared_ptr<Window> window_of(MPI_Win handle) {
   const std::scoped_lock lock(mutex);
   const auto found = windows.find(handle);
-  return found != windows.end() && found->second->is_damaged ? MPIX_ERR_PROC_FAILED : error;
+  return found == windows.end() ? nullptr : found->second;
+}
+
+// Open MPI spins on memory that a dead rank will never write, and has no way out but its polls.
+template <typename Call>
+int synchronize(MPI_Win handle, Call call) {
+  const std::shared_ptr<Window> window = window_of(handle);
+  if (!window) return call();
+  Window* const outer = std::exchange(awaited, window.get());
+  int error = MPI_SUCCESS;
+  try {
+    error = call();
+  } catch (const WaitInVain&) {
+    window->is_damaged = true;
+  }
+  awaited = outer;
+  return window->is_damaged ? MPIX_ERR_PROC_FAILED : error;
 }
 
 void forget(void* key) {
@@ -152,6 +176,15 @@ void prepare_for_windows() {
     thread_local unsigned polls = 0;
     return has_channels && ++polls % kPollsPerLook == 0 ? end_cut_transfers() : 0;
   });
+}
+
+int poll_or_leave_window(int (*poll)()) {
+  Window* const window = std::exchange(awaited, nullptr);  // polls can nest
+  const int events = poll();
+  awaited = window;
+  if (window != nullptr && window->open_transfers == 0 && window->has_met_death())
+    throw WaitInVain();
+  return events;
 }
 
 }  // namespace pset::mpi
@@ -216,11 +249,11 @@ int ompi_osc_rdma_free(MPI_Win handle) {
   return free(handle);
 }
 
-// These say that earlier transfers are complete, or that a lock is held.
+// These say that earlier transfers are complete, or that a lock is held or an epoch open.
 #define PSET_ON_WINDOW(name, parameters, arguments)                    \
   int ompi_osc_rdma_##name parameters {                                \
     static const auto call = original(ompi_osc_rdma_##name, __func__); \
-    return unless_damaged(handle, call arguments);                     \
+    return synchronize(handle, [&] { return call arguments; });        \
   }
 
 PSET_ON_WINDOW(fence_atomic, (int hints, MPI_Win handle), (hints, handle))
@@ -234,6 +267,9 @@ PSET_ON_WINDOW(unlock_all_atomic, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(flush_all, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(flush_local_all, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(complete_atomic, (MPI_Win handle), (handle))
+PSET_ON_WINDOW(start_atomic, (MPI_Group group, int hints, MPI_Win handle), (group, hints, handle))
+PSET_ON_WINDOW(wait_atomic, (MPI_Win handle), (handle))
+PSET_ON_WINDOW(test_atomic, (MPI_Win handle, int* done), (handle, done))
 
 }  // extern "C"
 #pragma GCC visibility pop

@@ -7,4 +7,8 @@ namespace pset::mpi {
 // Once, after MPI_Init.
 void prepare_for_windows();
 
+// Polls. If this thread is in a call on a window that may be waiting for a dead rank, it then
+// throws, and that call fails.
+int poll_or_leave_window(int (*poll)());
+
 }  // namespace pset::mpi

@@ -307,7 +307,14 @@ static void writes_behind_a_lock(void) {
   rebuild();
 }
 
-static void epoch_of_the_dead(void) {
+static int poll_window(MPI_Win window) {
+  int error = MPI_SUCCESS;
+  for (int done = 0; !done && !error;) error = MPI_Win_test(window, &done);
+  return error;
+}
+
+/* Rank 2 waits for rank 0 in that call. */
+static void epoch_of_the_dead(const char* call) {
   MPI_Win window = MPI_WIN_NULL;
   MPI_Group all = MPI_GROUP_NULL;
   MPI_Group first = MPI_GROUP_NULL;
@@ -315,11 +322,20 @@ static void epoch_of_the_dead(void) {
   MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
   MPI_Comm_group(comms[0], &all);
   MPI_Group_incl(all, 1, (int[]){0}, &first);
-  if (rank == 2) MPI_Win_post(first, 0, window);
+  const int locks = strncmp(call, "lock", 4) == 0;
+  if (rank == 2 && !locks) MPI_Win_post(first, 0, window);
+  if (rank == 0 && locks) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, window);
   pset_meet(me, whole, 0, PSET_FOREVER, NULL);
   if (rank == 0) raise(SIGKILL);
   if (rank == 1) pause(); /* it goes with its node, so its rebuild would fail */
-  if (rank == 2) EXPECT_TO(1, MPI_Win_wait(window));
+  if (rank == 2) {
+    if (strcmp(call, "wait") == 0) EXPECT_TO(1, MPI_Win_wait(window));
+    if (strcmp(call, "test") == 0) EXPECT_TO(1, poll_window(window));
+    if (strcmp(call, "start") == 0) EXPECT_TO(1, MPI_Win_start(first, 0, window));
+    if (strcmp(call, "lock") == 0) EXPECT_TO(1, MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, window));
+    if (strcmp(call, "lock_shared") == 0) EXPECT_TO(1, MPI_Win_lock(MPI_LOCK_SHARED, 2, 0, window));
+    MPI_Win_free(&window);
+  }
   rebuild();
 }
 
@@ -373,7 +389,7 @@ int main(int argc, char** argv) {
   if (strcmp(play, "shared_file") == 0) collectives_on_a_file(1);
   if (strcmp(play, "own_file") == 0) collectives_on_a_file(0);
   if (strcmp(play, "lock") == 0) writes_behind_a_lock();
-  if (strcmp(play, "epoch") == 0 && pset_set_version(whole) == 1) epoch_of_the_dead();
+  if (strncmp(play, "epoch_", 6) == 0 && pset_set_version(whole) == 1) epoch_of_the_dead(play + 6);
   if (strcmp(play, "window") == 0) windows_amid_versions();
   if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);

@@ -132,7 +132,6 @@ def test_a_rank_survives_the_death_of_one_to_which_its_window_owes_a_reply():
         job.await_lines("^rank [2-5]: .* in coupled@[2-9]$", 4, unless="WRONG|Signal:|makes way")
 
 
-@pytest.mark.xfail(reason="it spins on memory that only the dead rank would write",
-                   match="makes way for a spare")
-def test_a_death_interrupts_a_wait_for_a_windows_epoch():
-    play("epoch", slots=2)
+@pytest.mark.parametrize("call", ["wait", "test", "start", "lock", "lock_shared"])
+def test_a_death_interrupts_a_wait_for_a_windows_epoch(call):
+    play(f"epoch_{call}", slots=2)
