@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "launch/asked_warnings.hpp"
+#include "launch/exec_watch.hpp"
 #include "launch/input.hpp"
 #include "launch/keeper.hpp"
 #include "launch/leavers.hpp"
@@ -79,6 +80,7 @@ class Crew {
     Time looked;
     size_t steps = 0;  // of the start, at the last serve()
     Duration delay{};
+    ExecWatch execs;
     Time kill_all_at = kNever;
     std::map<size_t, std::string> spared;
   };

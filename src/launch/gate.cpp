@@ -9,6 +9,13 @@ constexpr Duration kTimeForRoom = std::chrono::seconds(6);
 // Process timeouts. Thousands of nodes may be opening the program on one file server.
 constexpr int kTimeoutsToStart = 4;
 
+static bool has_empty_node(const std::filesystem::path& dir) {
+  const Result<admin::Status> status = admin::call(dir, admin::GetStatus{.roster = true});
+  return !status || std::ranges::any_of(status->roster, [](const admin::Seat& seat) {
+    return !seat.retired && seat.processes == 0;
+  });
+}
+
 void Gate::begin(const World& world, const StartRanks& start, Time now) {
   cancel();
   step_ = Step::kPause;
@@ -16,6 +23,13 @@ void Gate::begin(const World& world, const StartRanks& start, Time now) {
   spares_due_ = std::min(spares_due_, now + plan_.frozen_limit);
   swap_ = {world.set, start.suspicion, start.crashes};
   serve(now);
+}
+
+// After the first world, a newcomer that has failed too would leave during a wait for spares.
+void Gate::step_aside(const World& world, const GiveWay& how) {
+  if (world.restarts > 0) spares_due_ = {};
+  step_ = Step::kAside;
+  swap_ = {world.set, how.reason, how.crashes};
 }
 
 void Gate::cancel() {
@@ -34,7 +48,8 @@ void Gate::serve(Time now) {
   if (step_ == Step::kPause && now >= paused_until_) step_ = Step::kRoom;
   if (step_ == Step::kRoom) await_room(now);
   if (step_ == Step::kCheck) check_health(now);
-  if (step_ == Step::kSwap && now >= paused_until_ && swap_.world.version != Version()) swap(now);
+  const bool asks = step_ == Step::kSwap || step_ == Step::kAside;
+  if (asks && now >= paused_until_ && swap_.world.version != Version()) swap(now);
 }
 
 // Ranks would crash at once, and a launcher that left would take its checkpoints in memory along.
@@ -103,15 +118,25 @@ void Gate::check_health(Time now) {
 }
 
 void Gate::swap(Time now) {
-  if (!request_.is_out()) return submit(request_, plan_.dir, {swap_});
-  const std::optional<Result<>> answer = request_.take();
+  if (!request_.is_out()) {
+    return request_.start([dir = plan_.dir, request = admin::Submit{swap_}] {
+      const bool was_empty = has_empty_node(dir);
+      return SwapAnswer{admin::call(dir, request).map([](const auto&) {}), was_empty};
+    });
+  }
+  const std::optional<SwapAnswer> answer = request_.take();
   if (!answer) return;
-  if (*answer) {
+  const Result<>& swapped = answer->swapped;
+  if (swapped) {
     step_ = Step::kShut;
-  } else if (answer->error().status != PSET_CONFLICT || now < spares_due_) {
+  } else if (swapped.error().status != PSET_CONFLICT ||
+             (answer->has_empty_node && now < spares_due_)) {
     paused_until_ = now + std::chrono::seconds(1);
+  } else if (step_ == Step::kAside) {
+    events_.emplace_back(MustStay{});
+    step_ = Step::kShut;
   } else {
-    output_.say("this node stays: " + answer->error().message);
+    output_.say("this node stays: " + swapped.error().message);
     step_ = Step::kOpen;
   }
 }

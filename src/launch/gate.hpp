@@ -22,6 +22,8 @@ class Gate {
       : plan_(plan), scratch_(scratch), output_(output), events_(events) {}
 
   void begin(const World& world, const StartRanks& start, Time now);
+  // The ranks have failed to start. MustStay follows if no spare takes this node's place.
+  void step_aside(const World& world, const GiveWay& how);
   // In place: our ranks are in this world.
   void note_world(const SetName& world) { swap_.world = world; }
   // The world is over here.
@@ -37,7 +39,11 @@ class Gate {
   }
 
  private:
-  enum class Step : uint8_t { kShut, kPause, kRoom, kCheck, kSwap, kOpen };
+  enum class Step : uint8_t { kShut, kPause, kRoom, kCheck, kSwap, kOpen, kAside };
+  struct SwapAnswer {
+    Result<> swapped;
+    bool has_empty_node = false;  // the job had, just before; it may yet bring spares
+  };
 
   void await_room(Time now);
   void give_way(Time now, std::string_view awaited, std::string_view reason);
@@ -57,7 +63,7 @@ class Gate {
   Time spares_due_ = kNever;  // those that were started with this launcher have attached by then
   Swap swap_;                 // with no reason if the node is not suspect
   std::optional<Hook> check_;
-  Errand<Result<>> request_;
+  Errand<SwapAnswer> request_;
   Errand<Result<>> giving_way_;
   std::string_view told_of_;  // what the ranks wait for
   Time asked_at_;

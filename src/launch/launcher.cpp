@@ -258,6 +258,7 @@ class Launcher {
                      membership_->arrive(arrive.ending);
                    },
                    [&](Confirm) { membership_->confirm(); },
+                   [&](const GiveWay& how) { gate_.step_aside(machine_.world(), how); },
                    [&](Linger) { membership_->linger(); },
                    [&](const EndJob& job) { membership_->end_job(job.end); },
                    [&](const Say& say) { output_.say(say.text); },

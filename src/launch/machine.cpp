@@ -16,6 +16,10 @@ bool never_ran(const RankExited& exited) {
           (exited.killed && exited.status == status_for(SIGILL)));
 }
 
+std::string explain_start(uint32_t rank, int status) {
+  return fmt::format("rank {} could not start here, with status {}", rank, status);
+}
+
 std::string cause_of(const Met& met, bool same_shape) {
   if (!same_shape) return "its members have changed";
   if (met.least.kind == Kind::kOutOfTouch) return "a node was out of touch";
@@ -56,6 +60,7 @@ void Machine::on(Met& met) {
     effects_.emplace_back(EndJob{*end});
     return;
   }
+  if (crashes_.has_failed_start()) doubt_.reset();  // an old member has found the same
   if (doubt_) return on(Unfit{doubt_->why});
   const std::string cause = cause_of(met, has_same_members(met.world));
   if (met.world.restarts > 0 && !has_same_members(met.world)) has_newcomers_ = true;
@@ -118,9 +123,9 @@ void Machine::on(const RankExited& exited) {
     fail_after_end({exited.killed ? Kind::kSignalled : Kind::kExited, exited.rank, exited.status});
   }
   if (!has_ranks() || exit_status_ || doubt_) return;
-  if (never_ran(exited) && is_newcomer()) {
+  if (never_ran(exited) && is_newcomer() && !crashes_.has_failed_start()) {
     doubt_ = {
-        fmt::format("rank {} could not start here, with status {}", exited.rank, exited.status),
+        explain_start(exited.rank, exited.status),
         clocks_.now + (clocks_.now - started_) + 3 * policy_.ride_through + 2 * kTickInterval};
     // Like any change of members, our leaving explains what fails elsewhere.
     note({Kind::kOvertaken});
@@ -167,8 +172,22 @@ void Machine::on(RanksGone gone) {
     if (!excused_ && ending_.is_failure()) excused_ = ending_;
     ending_ = {.kind = Kind::kPortTaken, .wall_time = ending_.wall_time};
   }
-  if (!doubt_) return arrive();
+  if (!doubt_ && (gone.ran || !give_way())) return arrive();
   phase_ = Phase::kDoubting;
+}
+
+// Only a try on another node shows whose fault a failed start is. Each try counts as a crash, so a
+// program that starts nowhere ends the job after a few.
+bool Machine::give_way() {
+  if (!ending_.lacks_program() || world_.in_place) return false;
+  Crashes counted = crashes_;
+  if (counted.note(ending_, {})) return false;
+  effects_.emplace_back(GiveWay{explain_start(ending_.rank, ending_.status), counted.pack()});
+  return true;
+}
+
+void Machine::on(MustStay /*stay*/) {
+  if (phase_ == Phase::kDoubting) arrive();
 }
 
 void Machine::on(Checked checked) {
@@ -250,7 +269,8 @@ void Machine::on(Tick tick) {
   // A node may be heard too late for a lease, but not too late to keep its slots.
   if (policy_.stall != Duration() && unleased_for_ >= policy_.stall)
     on(Unfit{fmt::format("its ranks have had no lease for {}", format_duration(policy_.stall))});
-  if (phase_ == Phase::kDoubting && clocks_.now >= doubt_->until) return on(Unfit{doubt_->why});
+  if (phase_ == Phase::kDoubting && doubt_ && clocks_.now >= doubt_->until)
+    return on(Unfit{doubt_->why});
   if (exit_status_ && !finishing_ && has_ranks() && phase_ != Phase::kKilling &&
       in_phase_ >= policy_.grace)
     return kill_ranks();

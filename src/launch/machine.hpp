@@ -91,6 +91,9 @@ struct Checked {
 // The answer to Confirm: a majority says that the version is still the latest.
 struct Confirmed {};
 
+// The answer to GiveWay, unless a new version comes.
+struct MustStay {};
+
 struct JobEnded {
   int status = 0;
   std::string message;
@@ -115,9 +118,9 @@ struct Tick {
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
-using Event =
-    std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked, Confirmed,
-                 JobEnded, Unfit, Signalled, Tick, FilesRemoved, CheckpointKept, LockHeld>;
+using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked,
+                           Confirmed, JobEnded, Unfit, Signalled, Tick, FilesRemoved,
+                           CheckpointKept, LockHeld, MustStay>;
 
 // ---- Effects ----
 
@@ -147,6 +150,12 @@ struct Arrive {
 // Ask a majority whether the version is still the latest, until it answers.
 struct Confirm {};
 
+// Ask for a spare in this node's place, in the world whose ranks it could not start.
+struct GiveWay {
+  std::string reason;
+  std::vector<int64_t> crashes;  // as in StartRanks
+};
+
 // The ranks are saving their state. From now on a version is theirs if it still has their slots,
 // since no meeting can hold on it.
 struct Linger {};
@@ -166,7 +175,7 @@ struct Quit {
 };
 
 using Effect = std::variant<StartRanks, ReleaseRanks, SignalRanks, KillRanks, Arrive, Confirm,
-                            Linger, EndJob, Say, Quit>;
+                            GiveWay, Linger, EndJob, Say, Quit>;
 
 struct Policy {
   uint32_t max_crashes = 5;
@@ -232,7 +241,7 @@ class Machine {
     kRunning,   // until all have exited
     kStopped,   // the ranks are, until a majority confirms their world and they have a lease
     kKilling,   // until all are gone
-    kDoubting,  // they could not start here; the old members may find the same
+    kDoubting,  // they could not start here, which may be this node's fault or the program's
     kDeciding,  // the job's end is on its way to the log
     kOver
   };
@@ -248,6 +257,7 @@ class Machine {
   void on(RanksGone gone);
   void on(Checked checked);
   void on(Confirmed);
+  void on(MustStay);
   void on(const JobEnded& ended);
   void on(const Unfit& unfit);
   void on(Signalled signalled);
@@ -261,6 +271,7 @@ class Machine {
   [[nodiscard]] std::optional<End> judge(const Met& met);
   void note(Ending ending, Duration ago = {});
   void fail(const Ending& ending, Duration ago);
+  [[nodiscard]] bool give_way();
   void arrive();
   void lose_touch();
   void follow_lease();

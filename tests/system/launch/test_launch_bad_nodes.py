@@ -149,10 +149,7 @@ def kill_rank(nodes, node):
 
 @pytest.mark.parametrize("role", ["member", "spare"])
 @pytest.mark.parametrize("kind", BadNode.KINDS)
-def test_a_bad_node_costs_no_job(make_cluster, undo, preload, program, kind, role, request):
-    if request.node.name.endswith("[restarted-missing_program-member]"):
-        request.applymarker(pytest.mark.xfail(reason="an old member's 127 ends the job",
-                                              match="ended with status 127"))
+def test_a_bad_node_costs_no_job(make_cluster, undo, preload, program, kind, role):
     nodes = Nodes(make_cluster(), 3 if role == "member" else 4)
     bad = BadNode(nodes, 1 if role == "member" else 3, kind, program, undo)
     nodes.begin("--process-timeout", "2s" if kind == "hung_mount" else "5s")
@@ -263,23 +260,46 @@ def starve_of_descriptors(nodes, launcher):
     resource.prlimit(launcher, resource.RLIMIT_NOFILE, (24, 24))
 
 
-@pytest.mark.xfail(reason="only the exec of a rank's first process is timed", match="never held")
-def test_a_hung_mount_behind_a_wrapper_costs_no_job(make_cluster, undo):
+@pytest.mark.parametrize("start", ["{0}", "PATH={0.parent} no-builtin"], ids=["path", "search"])
+def test_a_hung_mount_behind_a_wrapper_costs_no_job(make_cluster, undo, start):
     nodes = Nodes(make_cluster(), 3)
     bad = BadNode(nodes, 1, "hung_mount", shutil.which("true"), undo)
     nodes.begin("--process-timeout", "2s")
     bad.hung_mount()
     for node in nodes.job.nodes:
-        nodes.launch(node, "sh", "-c", bad.program if node == 1 else "true")
-    eventually(lambda: nodes.launchers[2].poll() == 0, 15)
+        nodes.launch(node, "sh", "-c", start.format(bad.program) if node == 1 else "true")
+    assert nodes.status_of(2) == 0 and "start hangs" in nodes.pset("log")
 
 
-@pytest.mark.xfail(reason="the first world is never tried again", match="assert 127 == 0")
+def test_a_wait_for_a_named_pipe_is_no_hung_start(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all("--stall=2s", "sh", "-c", """
+        mkfifo pipe$$; (sleep 6; echo >pipe$$) & cat pipe$$""")
+    assert nodes.status_of(2) == 0
+
+
 def test_a_node_that_cannot_start_the_first_world_costs_no_job(make_cluster):
     nodes = Nodes(make_cluster(), 3).begin()
     for node in nodes.job.nodes:
         nodes.launch(node, "sh", "-c", "./missing" if node == 1 else "true")
     assert nodes.status_of(2) == 0
+
+
+@pytest.mark.parametrize("members", [1, 3])
+@pytest.mark.parametrize("spares", [0, 1, 7])
+def test_a_mistyped_program_ends_the_job_after_a_few_spares_at_most(start_world, members, spares):
+    world = start_world("--nodes", members, "--spare-nodes", spares, script="./mistyped")
+    assert world.status() == 127
+    assert world.log().count("could not start here") <= min(spares, 4)
+    assert "leaves the job" not in world.errors.read_text()
+
+
+@pytest.mark.parametrize("spares", [2, 7])
+def test_a_program_that_is_gone_everywhere_ends_a_job_with_spares(start_world, shell_rank, spares):
+    world = start_world("--spare-nodes", spares,
+                        script="[ $PSET_RESTARTS = 0 ] || exit 127" + shell_rank)
+    world.ranks()
+    os.kill(world.launcher_pid(2), signal.SIGKILL)
+    assert world.status() == 127
 
 
 def test_threads_fit_beside_a_large_stack_limit(start_world):

@@ -25,6 +25,7 @@ inline std::string word_for(const Effect& effect) {
           [](SignalRanks ranks) -> std::string { return sigabbrev_np(ranks.signal); },
           [](KillRanks) -> std::string { return "kill"; },
           [](const Arrive&) -> std::string { return "arrive"; },
+          [](const GiveWay&) -> std::string { return "give-way"; },
           [](Linger) -> std::string { return "linger"; },
           [](Confirm) -> std::string { return "confirm"; },
           [](const EndJob& job) { return fmt::format("end:{}", job.end.status); },
@@ -40,6 +41,7 @@ class MachineTest : public testing::Test {
     std::vector<std::string> words;
     for (const Effect& effect : machine_.step(clocks_, std::move(event))) {
       if (const auto* arrive = std::get_if<Arrive>(&effect)) brought_ = arrive->ending;
+      if (const auto* how = std::get_if<GiveWay>(&effect)) handed_ = how->crashes;
       words.push_back(word_for(effect));
     }
     return fmt::to_string(fmt::join(words, " "));
@@ -51,7 +53,8 @@ class MachineTest : public testing::Test {
                       .shape = shape,
                       .nodes = {0, 0, 1, 1},
                       .local = {{.rank = 2}, {.rank = 3}}};
-    std::string words = step(Met{world, Ending::unpack(least.pack())});
+    std::string words =
+        step(Met{world, Ending::unpack(least.pack()), "", std::exchange(handed_, {})});
     if (words == "start") released_ = tick() == "release";
     return words;
   }
@@ -111,6 +114,7 @@ class MachineTest : public testing::Test {
   Machine machine_{Policy{}};
   Clocks clocks_;
   Ending brought_;
+  std::vector<int64_t> handed_;       // to the next world
   std::optional<Time> leased_until_;  // or else it is renewed
   Time clear_at_;
   bool released_ = false;  // at the last meeting

@@ -113,6 +113,33 @@ TEST_F(MachineTest, AProgramThatNeverRanAnywhereEndsTheJob) {
   EXPECT_EQ(meet(brought_), "end:127");
 }
 
+TEST_F(MachineTest, AFailedStartEndsTheJobOnlyOnceNoSpareTakesOver) {
+  begin();
+  EXPECT_EQ(step(RankExited{2, 127}), "kill");
+  EXPECT_EQ(step(RanksGone{.ran = false}), "give-way");
+  EXPECT_EQ(run_for(5s), "");
+  EXPECT_EQ(step(MustStay{}), "arrive");
+  EXPECT_EQ(meet(brought_), "end:127");
+}
+
+TEST_F(MachineTest, TheFifthFailedStartTakesNoSpare) {
+  restarts_ = 4;
+  handed_.assign(4, Ending{Kind::kExited, 0, 127}.pack());
+  begin();
+  EXPECT_EQ(step(RankExited{2, 127}), "kill");
+  EXPECT_EQ(step(RanksGone{.ran = false}), "arrive");
+  EXPECT_EQ(meet(brought_), "end:127");
+}
+
+TEST_F(MachineTest, ANewcomerStaysIfAnOldMemberHasGivenWayForTheSameFailure) {
+  restarts_ = 3;
+  begin();
+  end_unstarted();
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "arrive");
+  handed_ = {Ending{Kind::kExited, 0, 127}.pack()};
+  EXPECT_EQ(meet(brought_, kOtherShape), "start");
+}
+
 TEST_F(MachineTest, AQuietExitOfAnMpiProgramIsAFailure) {
   for (const Kind kind : {Kind::kSingleton, Kind::kUnfinalized}) {
     ASSERT_EQ(meet({}), "start");
