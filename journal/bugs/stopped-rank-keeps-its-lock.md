@@ -8,3 +8,5 @@
   everybody's.
 - **Test.** `test_a_stopped_rank_gives_up_its_lock_before_its_successor_runs_out_of_retries`.
 - **Left.** Ranks of the MPI library keep their locks until `--stall`. In an outage of all nodes, this rule would kill every copy of their state.
+- **Why both stay.** A node that hears nobody sees the same whether its cable or the whole switch has failed. In the first case a successor needs the lock, and in the second the rank should live.
+  `test_a_stopped_rank_of_the_mpi_library_gives_up_its_lock` and `test_ranks_with_a_lock_outlast_an_outage_of_all_nodes` are expected to fail. Where only its daemon is frozen, the launcher could ask another's; that is untried.

@@ -48,8 +48,14 @@ void Gate::serve(Time now) {
   if (step_ == Step::kPause && now >= paused_until_) step_ = Step::kRoom;
   if (step_ == Step::kRoom) await_room(now);
   if (step_ == Step::kCheck) check_health(now);
+  // It does not leave, since all nodes may be waiting for the same file server.
+  if (does_output_hang(now)) give_way(now, "their output's file", "a write of its output hangs");
   const bool asks = step_ == Step::kSwap || step_ == Step::kAside;
   if (asks && now >= paused_until_ && swap_.world.version != Version()) swap(now);
+}
+
+bool Gate::does_output_hang(Time now) {
+  return plan_.policy.stall != Duration() && output_.hung_for(now) >= plan_.policy.stall;
 }
 
 // Ranks would crash at once, and a launcher that left would take its checkpoints in memory along.

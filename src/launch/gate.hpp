@@ -33,6 +33,8 @@ class Gate {
   void note_slow_start(Time now, Duration time);
   // The end of the ranks' lease.
   void note_lease(Time now, Time until, SupervisorLink& daemon);
+  // A write to its file has lasted for --stall.
+  [[nodiscard]] bool does_output_hang(Time now);
   [[nodiscard]] int descriptor() const { return check_ ? check_->descriptor() : -1; }
   [[nodiscard]] bool is_open() const {
     return step_ == Step::kOpen || (step_ == Step::kSwap && plan_.in_place);

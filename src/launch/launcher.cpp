@@ -84,7 +84,7 @@ class Launcher {
       if (crew_.restore_files()) events_.emplace_front(FilesRemoved{});
       const Lease lease = membership_->lease();
       gate_.note_lease(current_time(), lease.until, supervision_);
-      events_.emplace_back(Tick{lease, held});
+      events_.emplace_back(Tick{lease, held, supervision_.notice().in_touch});
       const bool acted = decide();
       pass_signals_on();
       crew_.run_until(lease.until);
@@ -250,7 +250,7 @@ class Launcher {
                        crew_.signal(ranks.signal, membership_->latest_world());
                      }
                    },
-                   [&](KillRanks) { crew_.kill(current_time(), membership_->spare_leavers()); },
+                   [&](KillRanks) { kill_ranks(current_time()); },
                    [&](const Arrive& arrive) {
                      gate_.cancel();
                      has_finished_ =
@@ -265,6 +265,12 @@ class Launcher {
                    [&](Quit quit) { quit_ = quit; },
                },
                effect);
+  }
+
+  void kill_ranks(Time now) {
+    // The job will not wait for a node that it has replaced.
+    if (gate_.does_output_hang(now)) output_.note_loss("a write to its file hangs");
+    crew_.kill(now, membership_->spare_leavers());
   }
 
   void wait() {
@@ -369,8 +375,9 @@ Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descript
       launcher.reset();
       input.reset();
       scratch.reset();  // before the output is waited for
-      output->finish();
+      const bool is_written = output->finish(plan.policy.stall);
       report_loss(*output, supervision);
+      if (!is_written) std::ignore = output.release();
       return quit.and_then(
           [&](Quit how) { return await_exit_status(plan, supervision, how, ended_with, signals); });
     });

@@ -35,7 +35,10 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   const bool slept = gap > policy_.longest_nap();
   if (slept && phase_ == Phase::kRunning) stop_ranks();
   if (!slept) in_phase_ += gap;
-  if (!slept && has_ranks() && !has_lease() && !job_held_) unleased_for_ += gap;
+  if (!slept && has_ranks() && !has_lease() && !job_held_) {
+    unleased_for_ += gap;
+    stalled_for_ += gap;
+  }
   // Before the event, which the ranks' stop may explain.
   if (released_ && clocks_.now - kBriefStop >= leased_until_) lose_touch();
   if (phase_ == Phase::kStopped && clocks_.now - kLongStop >= leased_until_) lost_touch_ = true;
@@ -53,6 +56,15 @@ Time Machine::deadline() const {
   return has_lease() ? std::min(look, held_until_.value_or(kNever)) : look;
 }
 
+// Successors need time for their retries. In place a kill may cost all copies of the ranks' state.
+bool Machine::must_free_locks() const {
+  const auto is_past = [&](Duration limit) {
+    return limit != Duration() && unleased_for_ >= limit;
+  };
+  return phase_ == Phase::kStopped &&
+         (is_past(policy_.stall) || (!world_.in_place && is_past(policy_.retries.limit / 2)));
+}
+
 void Machine::on(Met& met) {
   if (phase_ != Phase::kWaiting) return;
   if (const std::optional<End> end = judge(met)) {
@@ -64,6 +76,8 @@ void Machine::on(Met& met) {
   if (doubt_) return on(Unfit{doubt_->why});
   const std::string cause = cause_of(met, has_same_members(met.world));
   if (met.world.restarts > 0 && !has_same_members(met.world)) has_newcomers_ = true;
+  const Duration pause =
+      met.world.in_place && ending_.lacks_program() ? kPauseAfterFailedStart : retries_.pause();
   held_until_ = kNever;
   released_ = false;
   world_ = std::move(met.world);
@@ -81,8 +95,7 @@ void Machine::on(Met& met) {
     effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
                                           to_string(world_.set), world_.size(), cause)});
   }
-  effects_.emplace_back(
-      StartRanks{met.least.status, retries_.pause(), suspicion_.reason(), crashes_.pack()});
+  effects_.emplace_back(StartRanks{met.least.status, pause, suspicion_.reason(), crashes_.pack()});
 }
 
 std::optional<End> Machine::judge(const Met& met) {
@@ -210,7 +223,7 @@ void Machine::on(Confirmed /*confirmed*/) {
 
 void Machine::follow_lease() {
   if (!has_lease()) return;
-  unleased_for_ = {};
+  unleased_for_ = stalled_for_ = {};
   if (phase_ == Phase::kRunning && held_until_) release_ranks();
   if (phase_ != Phase::kStopped || !confirmed_) return;
   if (std::exchange(lost_touch_, false) && uses_network_)
@@ -263,11 +276,13 @@ void Machine::on(Signalled signalled) {
 void Machine::on(Tick tick) {
   leased_until_ = tick.lease.until;
   job_held_ = tick.held;
+  // The outage may be everybody's, and launchers that left would take the job's memory along.
+  if (!tick.in_touch) stalled_for_ = {};
   // Each bound is true, and a later one may be longer for entries that come after this world.
   if (held_until_) held_until_ = std::min(*held_until_, tick.lease.clear_at);
   follow_lease();
   // A node may be heard too late for a lease, but not too late to keep its slots.
-  if (policy_.stall != Duration() && unleased_for_ >= policy_.stall)
+  if (policy_.stall != Duration() && stalled_for_ >= policy_.stall)
     on(Unfit{fmt::format("its ranks have had no lease for {}", format_duration(policy_.stall))});
   if (phase_ == Phase::kDoubting && doubt_ && clocks_.now >= doubt_->until)
     return on(Unfit{doubt_->why});

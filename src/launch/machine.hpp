@@ -113,8 +113,9 @@ struct Signalled {
 
 // Comes after each Met, and by Machine::deadline().
 struct Tick {
-  Lease lease;        // of the last Met's world
-  bool held = false;  // the job is under `pset hold`, as far as we know
+  Lease lease;           // of the last Met's world
+  bool held = false;     // the job is under `pset hold`, as far as we know
+  bool in_touch = true;  // the daemon's last word
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
@@ -214,6 +215,10 @@ class Machine {
   // stopped for this long, and their peers may have given up on them.
   static constexpr Duration kLongStop = std::chrono::seconds(5);
 
+  // In place, a block that could not start is tried again after this, so that other nodes' ranks
+  // can fill the set before its tries have ended the job.
+  static constexpr Duration kPauseAfterFailedStart = std::chrono::seconds(2);
+
   explicit Machine(const Policy& policy)
       : policy_(policy),
         crashes_(policy.max_crashes),
@@ -229,11 +234,8 @@ class Machine {
   [[nodiscard]] bool holds_up_ranks() const {
     return held_until_ || !has_lease() || phase_ == Phase::kStopped || exit_status_;
   }
-  // They have had no lease for so long that any successors have used up half of their retries.
-  [[nodiscard]] bool must_free_locks() const {
-    return phase_ == Phase::kStopped && !world_.in_place && policy_.retries.limit != Duration() &&
-           unleased_for_ >= policy_.retries.limit / 2;
-  }
+  // They have had no lease for so long that successors, if there are any, should have their locks.
+  [[nodiscard]] bool must_free_locks() const;
 
  private:
   enum class Phase : uint8_t {
@@ -310,6 +312,7 @@ class Machine {
   bool released_ = false;           // the ranks may have started
   Time leased_until_;               // as of the last Tick, which is all that the LeaseGuard knows
   Duration unleased_for_{};         // since the last lease, with ranks and no hold
+  Duration stalled_for_{};          // the same, since the node was last without a majority
   bool confirmed_ = false;          // their world, since they were last stopped
   bool has_newcomers_ = false;      // some world has had, and they may still be new
   std::optional<Doubt> doubt_;

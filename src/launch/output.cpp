@@ -4,12 +4,14 @@
 #include <poll.h>
 #include <pty.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <climits>
 #include <csignal>
 #include <cstring>
 
+#include "base/duration.hpp"
 #include "base/lists.hpp"
 #include "launch/connection.hpp"
 #include "wire/stream.hpp"
@@ -24,6 +26,7 @@ constexpr ssize_t kBulkBytes = 1024;
 // Such output is cut wherever the terminal is full, and a busy host may stall its writer there.
 constexpr std::chrono::seconds kLongestDelayAfterBulk{3};
 constexpr size_t kLongestLineBytes = size_t{1} << 20;
+constexpr Duration kLongestTurn = std::chrono::milliseconds(500);
 constexpr int kReadsToEmpty = 256;  // a terminal gives 4 KiB in each
 
 // They outlast the process that has set them, and a writer that does not block loses lines.
@@ -48,16 +51,36 @@ Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock)
       .map([&](Descriptor errors) {
         output->own_errors_ = std::move(errors);
         output->added_.back().is_own = true;
-        output->thread_ = std::thread(&Output::run, output.get());
+        std::promise<void> done;
+        output->done_ = done.get_future();
+        output->thread_ = std::thread([self = output.get(), done = std::move(done)]() mutable {
+          self->run();
+          done.set_value();
+        });
         return std::move(output);
       });
 }
 
-void Output::finish() {
+bool Output::finish(Duration limit) {
   finishing_ = true;
   slots_.clear();
   own_errors_ = {};
-  if (thread_.joinable()) thread_.join();
+  if (!thread_.joinable()) return true;
+  while (done_.wait_for(kLongestTurn) != std::future_status::ready) {
+    if (limit == Duration() || hung_for(current_time()) < limit) continue;
+    loss_ = fmt::format("output was lost: a write to its file hung for {}", format_duration(limit));
+    thread_.detach();
+    return false;
+  }
+  thread_.join();
+  return true;
+}
+
+Duration Output::hung_for(Time now) {
+  const Duration elapsed = std::min(now - std::exchange(seen_at_, now), kLongestTurn);
+  const uint64_t calls = file_calls_;
+  const bool hangs = std::exchange(seen_calls_, calls) == calls && calls % 2 == 1;
+  return hung_for_ = hangs ? hung_for_ + elapsed : Duration();
 }
 
 std::string Output::loss() const {
@@ -231,8 +254,23 @@ bool Output::take_turn(int target) {
   return true;
 }
 
+bool Output::is_file(int target) {
+  std::optional<bool>& known = is_file_.at(target);
+  if (known) return *known;
+  struct stat facts {};
+  ++file_calls_;  // only a file makes this hang
+  const bool found = fstat(target, &facts) == 0 && S_ISREG(facts.st_mode);
+  ++file_calls_;
+  known = found;
+  return found;
+}
+
 void Output::deliver(int target, std::string_view bytes) {
-  if (write_all(target, bytes) || errno == EPIPE || complained_.exchange(true)) return;
+  const int count = is_file(target) ? 1 : 0;
+  file_calls_ += count;
+  const bool written = write_all(target, bytes);
+  file_calls_ += count;
+  if (written || errno == EPIPE || complained_.exchange(true)) return;
   write_all(STDERR_FILENO, fmt::format("pset: output is being lost: {}\n", std::strerror(errno)));
 }
 

@@ -6,8 +6,10 @@
 
 #include <array>
 #include <atomic>
+#include <future>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -29,10 +31,14 @@ class Output {
   [[nodiscard]] static Result<std::unique_ptr<Output>> open(size_t slots, bool label, int lock);
   Output(const Output&) = delete;
   Output& operator=(const Output&) = delete;
-  ~Output() { finish(); }
+  ~Output() { std::ignore = finish({}); }
 
-  // Returns when all has been written. No rank may be left.
-  void finish();
+  // Waits until all has been written. No rank may be left. False if hung_for() has reached a
+  // `limit` other than 0: the rest is lost, and the thread still needs this object.
+  [[nodiscard]] bool finish(Duration limit);
+  // For how long one write to a file has lasted. A pipe's or terminal's reader may take its time.
+  // Call it often, since time in which we did not run is left out.
+  [[nodiscard]] Duration hung_for(Time now);
   // What has been lost so far; empty if nothing has. Output whose reader has gone does not count.
   [[nodiscard]] std::string loss() const;
 
@@ -88,6 +94,7 @@ class Output {
   bool take_in(Channel& channel);
   void pass_on(Channel& channel, size_t count);
   [[nodiscard]] bool take_turn(int target);
+  [[nodiscard]] bool is_file(int target);
   void deliver(int target, std::string_view bytes);
 
   bool label_ = false;
@@ -98,6 +105,12 @@ class Output {
   std::atomic<bool> has_open_line_ = false;
   std::atomic<bool> busy_ = false;
   std::atomic<uint64_t> bytes_read_ = 0;
+  std::array<std::optional<bool>, 3> is_file_;  // by target
+  std::atomic<uint64_t> file_calls_ = 0;        // their starts and ends, so it is odd during one
+  uint64_t seen_calls_ = 0;
+  Time seen_at_;
+  Duration hung_for_{};
+  std::future<void> done_;
   std::vector<Slot> slots_;
   std::atomic<bool> finishing_ = false;
   Descriptor own_errors_;

@@ -272,8 +272,8 @@ def test_a_hung_mount_behind_a_wrapper_costs_no_job(make_cluster, undo, start):
 
 
 def test_a_wait_for_a_named_pipe_is_no_hung_start(make_cluster):
-    nodes = Nodes(make_cluster(), 2).begin().launch_all("--stall=2s", "sh", "-c", """
-        mkfifo pipe$$; (sleep 6; echo >pipe$$) & cat pipe$$""")
+    nodes = Nodes(make_cluster(), 2).begin().launch_all("--stall=5s", "sh", "-c", """
+        mkfifo pipe$$; (sleep 9; echo >pipe$$) & cat pipe$$""")
     assert nodes.status_of(2) == 0
 
 
@@ -282,6 +282,46 @@ def test_a_node_that_cannot_start_the_first_world_costs_no_job(make_cluster):
     for node in nodes.job.nodes:
         nodes.launch(node, "sh", "-c", "./missing" if node == 1 else "true")
     assert nodes.status_of(2) == 0
+
+
+@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+def test_a_node_that_cannot_start_its_first_ranks_of_the_mpi_library_costs_no_job(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin()
+    nodes.launch(1, "--wrapped", BIN / "mpi-hangs", "sh", "-c",
+                 "until [ -e go ]; do sleep 0.05; done; ./missing")
+    for node in 2, 3:
+        nodes.launch(node, BIN / "mpi-hangs", ".")
+    nodes.expect(lambda: all(nodes.job.status(node)["processes"] for node in (2, 3)))
+    (nodes.folder / "go").touch()
+    nodes.expect(lambda: whole_worlds(nodes) or nodes.launchers[2].poll())
+    nodes.pset("end")
+    assert nodes.status_of(2) == 0
+
+
+@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+def test_a_program_of_the_mpi_library_that_starts_nowhere_ends_the_job(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin().launch_all("--wrapped", BIN / "mpi-hangs", "sh", "-c",
+                                                        "./mistyped")
+    assert [nodes.status_of(node) for node in (1, 2)] == [127, 127]
+    assert "the job has ended with status 127" in nodes.output()
+
+
+@pytest.mark.parametrize("size", ["10", "10M"])
+def test_a_launcher_gives_up_on_an_output_file_that_hangs(make_cluster, preload, size):
+    hanging = preload(r"""#include <sys/syscall.h>
+        #include <unistd.h>
+        ssize_t write(int file, const void* bytes, size_t size) {
+          while (file == 1 && lseek(1, 0, SEEK_CUR) >= 0) pause();
+          return syscall(SYS_write, file, bytes, size);
+        }""")
+    nodes = Nodes(make_cluster(), 3).begin()
+    for node in nodes.job.nodes:
+        nodes.launch(node, "--stall=5s", "sh", "-c", f"""until [ -e go ]; do sleep 0.05; done
+                     [ $PSET_RESTARTS$PSET_WORLD_RANK != 00 ] || head -c {size} /dev/zero""",
+                     **(hanging if node == 1 else {}))
+    nodes.await_spares(1)
+    (nodes.folder / "go").touch()
+    assert [nodes.status_of(node) for node in (1, 2)] == [74, 74]
 
 
 @pytest.mark.parametrize("members", [1, 3])

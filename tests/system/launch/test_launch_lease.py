@@ -127,6 +127,25 @@ def test_a_stop_that_comes_during_psets_own_outlasts_it(start_world):
     assert is_stopped(theirs)
 
 
+@pytest.mark.xfail(reason="the fuse's own SIGSTOP hides it", match="Error: it was continued")
+def test_a_stop_that_comes_while_the_fuse_holds_a_rank_outlasts_that(start_world):
+    world = start_world(script=QUIET_RANK)
+    theirs, ours = (rank["pid"] for rank in world.ranks()[4:])
+    backstop = int(stat_fields(stat_fields(ours)[1])[1])
+    world.cluster.json("hold")
+    limits = resource.prlimit(backstop, resource.RLIMIT_NOFILE)
+    resource.prlimit(backstop, resource.RLIMIT_NOFILE, (3, limits[1]))  # so it needs the fuse
+    os.kill(launcher := world.launcher_pid(2), signal.SIGSTOP)
+    eventually(lambda: is_stopped(theirs) and is_stopped(ours))
+    os.kill(theirs, signal.SIGSTOP)
+    resource.prlimit(backstop, resource.RLIMIT_NOFILE, limits)
+    os.kill(launcher, signal.SIGCONT)
+    eventually(lambda: not is_stopped(ours))
+    for _ in range(1000):
+        assert is_stopped(theirs), "it was continued"
+        time.sleep(0.01)
+
+
 def sleeps_of(pid):
     with open(f"/proc/{pid}/status") as status:
         return int(status.read().partition("\nvoluntary_ctxt_switches:")[2].split()[0])

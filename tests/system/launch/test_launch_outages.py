@@ -1,5 +1,7 @@
 """What launchers make of lost routes, taken ports, long outages and far nodes."""
 
+import contextlib
+import re
 import signal
 import socket
 import subprocess
@@ -9,7 +11,7 @@ import time
 import by_hand
 import pytest
 import test_far_nodes
-from harness import BIN, eventually, is_stopped
+from harness import BIN, PATIENCE_S, eventually, is_stopped
 from launched_nodes import Nodes
 from test_launch import PMI_INIT
 from test_shortage import ran_in_own_network
@@ -33,8 +35,10 @@ until [ -e fail ]; do sleep 0.05; done; exit 14"""
     ("link set fast down", True, 0),
     ("link set idle down", True, 14),
     ("route add 10.8.0.0/24 dev fast", True, 14),
-    ("route add default dev idle", True, 14)],
-    ids=["route", "unseen", "used", "unused", "other-route", "wider-route"])
+    ("route add default dev idle", True, 14),
+    pytest.param("link set idle down", False, 14, marks=pytest.mark.xfail(
+        reason="only a connection shows which network MPI uses", match="assert 0 == 14"))],
+    ids=["route", "unseen", "used", "unused", "other-route", "wider-route", "unconnected"])
 def test_a_flap_excuses_a_failure_if_it_may_have_hit_the_ranks(make_cluster, request, flap,
                                                                is_connected, status):
     if ran_in_own_network(request, NETWORKS):
@@ -153,6 +157,43 @@ def test_ranks_without_a_lock_outlast_an_outage_of_that_length(make_cluster):
         daemon.send_signal(signal.SIGCONT)
     (nodes.folder / "stop").touch()
     assert nodes.status_of(1) == 0 and nodes.output().count("began") == 2
+
+
+def test_a_launcher_waits_for_a_majority_for_longer_than_the_stall_time(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin(layout='[[set]]\nname = "coupled"\nranks = "0"\n')
+    nodes.launch(1, "--stall=4s", "sh", "-c", "echo $$ began; until [ -e stop ]; do sleep .1; done")
+    nodes.await_words("began")
+    nodes.job.daemons[2].send_signal(signal.SIGSTOP)
+    eventually(lambda: is_stopped(int(nodes.output().split()[0])))
+    time.sleep(6)  # for the launcher to leave, if it would
+    nodes.job.daemons[2].send_signal(signal.SIGCONT)
+    (nodes.folder / "stop").touch()
+    assert nodes.status_of(1) == 0
+
+
+@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+def test_a_rank_of_the_mpi_library_without_a_majority_frees_its_lock_at_the_stall(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin()
+    nodes.launch(1, "--stall=4s", "--wrapped", BIN / "mpi-hangs", "flock", "lock",
+                 BIN / "mpi-hangs")
+    nodes.launch(2, BIN / "mpi-hangs")
+    nodes.await_words("coupled@1", 2)
+    nodes.job.daemons[2].send_signal(signal.SIGSTOP)
+    subprocess.run(["flock", "-w", str(PATIENCE_S), nodes.folder / "lock", "true"], check=True)
+    nodes.job.daemons[2].send_signal(signal.SIGCONT)
+    nodes.expect(lambda: re.search(r"holds \d in coupled@[2-9]", nodes.output()))
+
+
+@pytest.mark.xfail(reason="a node can't tell its own cut from everybody's", match="have locked")
+def test_ranks_with_a_lock_outlast_an_outage_of_all_nodes(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all(
+        "--retry-for=1s", "sh", "-c", "exec 3>lock$$; flock 3; echo began; sleep 600")
+    nodes.await_words("began", 2)
+    for daemon in nodes.job.daemons.values():
+        daemon.send_signal(signal.SIGSTOP)
+    with contextlib.suppress(AssertionError):
+        nodes.await_words("killing")
+    assert "killing" not in nodes.output(), nodes.output()
 
 
 @pytest.mark.parametrize("round_trip_s", [0.8, 2])

@@ -199,15 +199,26 @@ def test_the_program_that_is_named_as_wrapped_must_run(start, model, script, sta
     assert start(script.format(model), "--wrapped", model).status() == status
 
 
+ONE_HANDLER = """#include <signal.h>
+#include <unistd.h>
+static void handle(int signal) { _exit(signal != SIGUSR1); }
+int main() {
+  signal(SIGILL, handle), signal(SIGUSR1, handle);
+  return write(1, "ready\\n", 6) && pause();
+}"""
+
+
 def test_a_program_with_one_handler_for_all_signals_is_warned(start, compile_mpi):  # noqa: F811
-    program = compile_mpi("mpich", """#include <signal.h>
-        #include <unistd.h>
-        static void handle(int signal) { _exit(signal != SIGUSR1); }
-        int main() {
-          signal(SIGILL, handle), signal(SIGUSR1, handle);
-          return write(1, "ready\\n", 6) && pause();
-        }""")
-    warn_and_go_on(start(f"exec {program}", "--warn-wrapper"))
+    warn_and_go_on(start(f"exec {compile_mpi('mpich', ONE_HANDLER)}", "--warn-wrapper"))
+
+
+@pytest.mark.xfail(reason="it passes for a crash handler", match="Error: it was held back")
+def test_one_handler_for_all_signals_is_warned_without_a_flag(start, compile_mpi):  # noqa: F811
+    world = start(f"exec {compile_mpi('mpich', ONE_HANDLER)}")
+    await_both(world, "ready")
+    warn(world)
+    eventually(lambda: "--warn-wrapper" in world.errors.read_text() or world.run.poll() == 0)
+    assert "--warn-wrapper" not in world.errors.read_text(), "it was held back"
 
 
 def test_a_warning_spares_a_linked_in_crash_handler_and_says_so(start, compile_mpi):  # noqa: F811
