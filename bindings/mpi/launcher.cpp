@@ -110,11 +110,14 @@ void export_world(uint64_t job, const Set& whole) {
   ::setenv("PSET_VERSION", std::to_string(whole.version()).c_str(), 1);
 }
 
+bool keeps_checkpoints_of(const std::string& whole) {
+  return std::getenv("PSET_KEEP") != nullptr && is_launchers(whole);
+}
+
 std::optional<int64_t> enter_keep_folder(const Set& whole, uint32_t rank) {
   namespace fs = std::filesystem;
-  const char* const variable = std::getenv("PSET_KEEP");
-  if (variable == nullptr || !is_launchers(whole.name())) return PSET_NO_VALUE;
-  const fs::path link = variable;
+  if (!keeps_checkpoints_of(whole.name())) return PSET_NO_VALUE;
+  const fs::path link = std::getenv("PSET_KEEP");
   const fs::path homes = keep_folders::homes_in(link.parent_path(), whole.version());
   std::error_code missing;
   const fs::path number = fs::read_symlink(keep_folders::kept_link_in(homes), missing);

@@ -38,6 +38,7 @@ bool has_lost_files();
 // Sets the variables that name a world, for the program's files and for `pset checkpoint`.
 void export_world(uint64_t job, const Set& whole);
 
+bool keeps_checkpoints_of(const std::string& whole);
 // Turns $PSET_KEEP to this rank's folder in the world that has met, and returns the number of the
 // checkpoint there, or PSET_NO_VALUE. Nothing while the launchers are still restoring that.
 std::optional<int64_t> enter_keep_folder(const Set& whole, uint32_t rank);

@@ -4,7 +4,8 @@
  *
  *   kept BYTES STEP_MS
  *
- * With -DIN_PLACE it uses the MPI library, and each rebuild begins a world. */
+ * With -DIN_PLACE it uses the MPI library, and each rebuild begins a world. If there is a file
+ * named `reopen` at the stop, it plays one more world with a new handle. */
 #include <inttypes.h>
 #include <mpi.h>
 #include <pset.h>
@@ -107,12 +108,18 @@ static void run_world(uint64_t version, uint64_t kept, unsigned step_ms) {
 static uint64_t number_in(const char* text) { return text ? strtoull(text, NULL, 10) : 0; }
 
 #ifdef IN_PLACE
+static pset_process* me;
+static pset_mpi* mpi;
+
+static pset_status open_handle(void) {
+  return pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi);
+}
+
 static int run(unsigned step_ms) {
-  static pset_process* me;
-  static pset_mpi* mpi;
   static pset_result met;
+  static int reopened;
   if (pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
-      pset_mpi_open(me, "coupled", (const char*[]){"coupled"}, 1, &mpi) != PSET_OK) {
+      open_handle() != PSET_OK) {
     return 1;
   }
   setjmp(rebuild);
@@ -123,6 +130,12 @@ static int run(unsigned step_ms) {
     if (status != PSET_OK) return status != PSET_ENDED;
     const int64_t kept = pset_mpi_kept(mpi);
     run_world(pset_set_version(met.set), kept == PSET_NO_VALUE ? 0 : kept, step_ms);
+    if (access("reopen", F_OK) == 0 && !reopened++) {
+      pset_meet(me, met.set, PSET_NO_VALUE, PSET_FOREVER, NULL);
+      pset_mpi_close(mpi);
+      require(open_handle() == PSET_OK, "no second handle");
+      continue;
+    }
     if (pset_meet(me, met.set, PSET_NO_VALUE, PSET_FOREVER, NULL) == PSET_OK)
       pset_end(me, 0, "it was told to stop", PSET_FOREVER);
   }

@@ -62,6 +62,15 @@ def test_a_checkpoint_outlives_the_crash_of_all_ranks(job):
     assert job.await_exit() == 0
 
 
+def test_a_new_handle_goes_on_from_what_the_closed_one_had_committed(job):
+    start_model(job, 6)
+    (job.folder / "reopen").touch()
+    (job.folder / "stop").touch()
+    first, second = job.await_lines(BEGAN, 2, unless="WRONG")
+    assert second["origin"] == first["salt"]
+    assert job.await_exit() == 0
+
+
 def test_a_commit_in_memory_lets_a_planned_drain_go_ahead(job):
     start_model(job, 8)
     job.pset("drain", "0", "--after-checkpoint").check_returncode()
