@@ -64,10 +64,6 @@ int signal_ranks(const Context& context, const SignalOptions& options) {
   return kExitOk;
 }
 
-Index index_of(const std::optional<WorldCheckpoint>& commit) {
-  return commit.value_or(WorldCheckpoint()).index;
-}
-
 // Drained nodes may be switched off at once, so one of its two copies must be elsewhere. It fits no
 // world in which a set has shrunk.
 bool outlives_in_memory(const Bitmap& drained, Observer& observer, const std::string& world) {
@@ -84,8 +80,7 @@ bool outlives_in_memory(const Bitmap& drained, Observer& observer, const std::st
          !std::ranges::all_of(members_of(*set_in(*view, world)), goes);
 }
 
-std::optional<int64_t> number_in_memory(const admin::Status& status) {
-  const std::optional<MemoryCheckpoint>& memory = status.in_memory;
+std::optional<int64_t> number_of(const std::optional<MemoryCheckpoint>& memory) {
   if (!memory || memory->fate != MemoryCheckpoint::Fate::kCommitted) return std::nullopt;
   return memory->id.number;
 }
@@ -111,21 +106,20 @@ std::optional<AfterCommit> PlannedMove::await_checkpoint(const std::filesystem::
   std::ignore = observer.latest();  // or an old commit could pass for the next
   bool told = false;
   const admin::Status first = must(admin::call(daemon.dir, admin::GetStatus{}));
-  Index seen = first.applied;
-  // A writer in the background may commit a step on disk that the memory has long passed.
-  std::optional<int64_t> passed = number_in_memory(first);
+  std::optional<MemoryCheckpoint> seen = first.in_memory;
   const Time deadline = began_ + timeout_;
   for (SetName warned; current_time() < deadline; std::this_thread::sleep_for(kCheckpointPoll)) {
     const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{}));
     const SetName& world = last_world(status);
-    if (index_of(status.on_disk) > seen && status.on_disk->value >= passed)
+    // A writer in the background may commit a step on disk that the memory has long passed.
+    if (status.on_disk && status.on_disk->index > first.applied &&
+        status.on_disk->value >= number_of(seen))
       return AfterCommit{world};
-    passed = number_in_memory(status);
-    if (status.in_memory && index_of(status.checkpoint) > seen) {
-      seen = index_of(status.checkpoint);
+    const std::optional<MemoryCheckpoint> last = std::exchange(seen, status.in_memory);
+    if (number_of(seen) && seen->follows(last)) {
       // A commit with a `why` fits no next world.
-      if (status.in_memory->why.empty() && outlives_in_memory(drained, observer, world.name))
-        return AfterCommit{status.in_memory->world, true};
+      if (seen->why.empty() && outlives_in_memory(drained, observer, world.name))
+        return AfterCommit{seen->world, true};
       if (!std::exchange(told, true))
         progress("this move could lose a checkpoint in memory, so it waits for one on disk");
     }
