@@ -1,5 +1,5 @@
-// Tells whether a signal to the launcher went to all of its processes, as some schedulers send it.
-// The ranks then have it already.
+// Tells whether a signal to a launcher, or to a task's supervisor, went to all of its processes, as
+// some schedulers send it. The ranks then have it already.
 //
 // The bystander is a shell that reports the signals which it gets. A process of pset's own would
 // not do, since `pkill pset` reaches those and no rank.
@@ -23,6 +23,7 @@ class Bystander {
   // The launcher has had this signal. take() tells of it within about kTickInterval.
   void note(int signal, Time now) { open_.try_emplace(signal, now); }
   [[nodiscard]] bool is_open(int signal) const { return open_.contains(signal); }
+  [[nodiscard]] bool is_idle() const { return open_.empty(); }
   // Such signals, each with the time at which it went to all, or else Time().
   [[nodiscard]] std::map<int, Time> take(Time now);
   void watch(Poller& poller);

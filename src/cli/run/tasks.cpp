@@ -72,6 +72,7 @@ Tasks::~Tasks() {
 }
 
 void Tasks::add(const std::filesystem::path& dir, Label label) {
+  if (!bystander_) bystander_.emplace();
   launch::SupervisorLink& link = links_.try_emplace(dir, dir, Stake::kRanks).first->second;
   tasks_.push_back({link, link.add_rank(label), tasks_.size(), launch::Leftovers(options_.linger)});
 }
@@ -83,6 +84,7 @@ pid_t Tasks::start(size_t number, Launch launch, const std::filesystem::path& pi
   exits_.prepare(number, launch.variables);
   if (!sweeper_) sweeper_.emplace();
   const pid_t pid = children_.start(launch, pid_file);
+  task.started = current_time();
   sweeper_->add(pid);
   children_.tie(pid);
   task.link.set_session(task.place, pid);
@@ -105,6 +107,7 @@ std::vector<RankExit> Tasks::serve() {
   for (auto& [dir, link] : links_) link.serve(now);
   auto leftovers = find_leftovers();
   collect_exits();  // after that, so that a wrapper which has gone has been heard
+  pass_signals_on(now);
   std::map<const launch::SupervisorLink*, Stake> stakes;
   std::vector<RankExit> over;
   for (Task& task : tasks_) {
@@ -335,7 +338,7 @@ Stake Tasks::stake_of(const Task& task) const {
 }
 
 // Without a handler a warning would kill its receiver, as it does a wrapper's shell.
-void Tasks::deliver_warnings(Task& task) {
+void Tasks::deliver_warnings(Task& task, int had) {
   if (task.phase > Phase::kOrphaned) task.warnings.clear();
   if (task.warnings.empty()) return;
   std::vector<pid_t> receivers;
@@ -354,7 +357,8 @@ void Tasks::deliver_warnings(Task& task) {
       }
       // A program may block it for sigwait(). A shell blocks signals only while it forks.
       const uint32_t taken = state.caught | (attached ? state.blocked : 0);
-      if ((taken >> (warning - 1) & 1) != 0 && kill(pid, warning) == 0) sent = true;
+      if ((taken >> (warning - 1) & 1) != 0 && (warning == had || kill(pid, warning) == 0))
+        sent = true;
     }
     return sent;
   });
@@ -379,11 +383,10 @@ int Tasks::pause(Duration limit) {
     descriptors.push_back(link.descriptor());
     must_look = must_look || !link.is_current() || !link.notice().in_touch;
   }
+  must_look = must_look || (bystander_ && !bystander_->is_idle());
   const int warning =
       children_.pause(must_look ? std::min(limit, kLookInterval) : limit, descriptors);
-  for (Task& task : tasks_) {
-    if (warning != 0) task.warnings.insert(warning);
-  }
+  if (warning != 0 && bystander_) bystander_->note(warning, current_time());
   return warning;
 }
 
@@ -395,12 +398,32 @@ void Tasks::stop(int signal) {
         std::ranges::all_of(programs.empty() ? std::vector{task.rank().session} : programs,
                             ignores_hangups);
     if (task.stopped_by == 0 && !is_under_nohup) task.stopped_by = signal;
-    if (task.phase > Phase::kOrphaned || task.rank().session <= 0) continue;
-    if (programs.empty() || options_.warn_wrapper) {
-      kill(-task.rank().session, signal);
-    } else {
-      for (const pid_t pid : programs) kill(pid, signal);
+  }
+  if (bystander_) bystander_->note(signal, current_time());
+}
+
+void Tasks::pass_signals_on(Time now) {
+  if (!bystander_) return;
+  for (const auto& [signal, sent_to_all] : bystander_->take(now)) {
+    for (Task& task : tasks_) {
+      const bool has_it = task.started < sent_to_all;
+      if (launch::is_warning(signal)) {
+        task.warnings.insert(signal);
+        deliver_warnings(task, has_it ? signal : 0);
+      } else if (!has_it) {
+        ask_to_exit(task, signal);
+      }
     }
+  }
+}
+
+void Tasks::ask_to_exit(const Task& task, int signal) const {
+  if (task.phase > Phase::kOrphaned || task.rank().session <= 0) return;
+  const std::vector<pid_t> programs = living_programs(task.rank());
+  if (programs.empty() || options_.warn_wrapper) {
+    kill(-task.rank().session, signal);
+  } else {
+    for (const pid_t pid : programs) kill(pid, signal);
   }
 }
 

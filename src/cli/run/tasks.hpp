@@ -11,6 +11,7 @@
 #include "cli/run/child.hpp"
 #include "cli/run/program_exits.hpp"
 #include "cli/run/sweeper.hpp"
+#include "launch/bystander.hpp"
 #include "launch/leftovers.hpp"
 #include "launch/supervisor_link.hpp"
 
@@ -46,8 +47,8 @@ class Tasks {
   // Call it only while no task runs.
   void await_log(Duration patience);
 
-  // Sends it to each task's programs, or else to its process group. An exit with 0 then finishes no
-  // rank, unless the program has left.
+  // serve() soon sends it to each task's programs, or else to its process group. An exit with 0
+  // then finishes no rank, unless the program has left.
   void stop(int signal);
 
   // Some task has given up its place, or outlived a provisional end, and may be writing its
@@ -73,6 +74,7 @@ class Tasks {
     size_t number;
     launch::Leftovers leftovers;
     Phase phase = Phase::kRunning;
+    Time started = kNever;
     Exit exit;
     bool is_spare = false;
     bool has_vanished = false;    // its program, so `exit` is not a real one
@@ -104,7 +106,10 @@ class Tasks {
   [[nodiscard]] std::optional<int> program_status(const Task& task) const;
   [[nodiscard]] RankExit exit_of(const Task& task) const;
   [[nodiscard]] Stake stake_of(const Task& task) const;
-  void deliver_warnings(Task& task);
+  void pass_signals_on(Time now);
+  void ask_to_exit(const Task& task, int signal) const;
+  // Those who are ready for `had` have got it from its sender.
+  void deliver_warnings(Task& task, int had = 0);
   void tell_of_waiting(Duration elapsed);
 
   Children& children_;
@@ -112,8 +117,9 @@ class Tasks {
   std::map<std::filesystem::path, launch::SupervisorLink> links_;
   std::deque<Task> tasks_;
   ProgramExits exits_{options_.warn_wrapper};
-  std::optional<Sweeper> sweeper_;  // from the first start on
-  bool has_withheld_ = false;       // a warning, and said so
+  std::optional<Sweeper> sweeper_;              // from the first start on
+  std::optional<launch::Bystander> bystander_;  // from the first add() on
+  bool has_withheld_ = false;                   // a warning, and said so
   Time served_;
   Duration waited_{};  // since a provisional end
 };
