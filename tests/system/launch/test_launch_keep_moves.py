@@ -359,6 +359,19 @@ def test_a_planned_move_does_not_act_on_a_disk_that_is_behind_the_memory(start_j
     assert "waits for one on disk" in drain.stderr.readline()
 
 
+def test_a_planned_drain_takes_no_commit_on_disk_for_one_in_memory(start_job):
+    job = start_job("--nodes", 3, "--spare-nodes", 2, before="trap : USR1")
+    job.await_spares(4)
+    job.commit(10)
+    drain = start_drain(job, 1)
+    job.await_log("SIGUSR1")
+    job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8")
+    with pytest.raises(subprocess.TimeoutExpired):
+        drain.wait(2)
+    job.commit(11)
+    assert drain.wait(PATIENCE_S) == 0 and job.next_world() == restored(11)
+
+
 def start_drain(job, nodes):
     return job.cluster.start_pset("drain", nodes, "--after-checkpoint", "--signal", "USR1")
 
