@@ -73,5 +73,5 @@ class Job:
         return sorted(Path(self.ranks[2 * node]["home"]).parents[1].glob("part.*"))
 
 
-def restored(number, world=0):
-    return [(f"{number}/none", f"{rank} of world {world} at {number}") for rank in range(6)]
+def restored(number, world=0, on_disk="none"):
+    return [(f"{number}/{on_disk}", f"{rank} of world {world} at {number}") for rank in range(6)]

@@ -369,7 +369,7 @@ def test_a_planned_drain_takes_no_commit_on_disk_for_one_in_memory(start_job):
     with pytest.raises(subprocess.TimeoutExpired):
         drain.wait(2)
     job.commit(11)
-    assert drain.wait(PATIENCE_S) == 0 and job.next_world() == restored(11)
+    assert drain.wait(PATIENCE_S) == 0 and job.next_world() == restored(11, on_disk=8)
 
 
 def start_drain(job, nodes):
