@@ -18,6 +18,8 @@ namespace {
 
 // A look goes through all open transfers.
 constexpr unsigned kPollsPerLook = 64;
+// A wait for a transfer, in which Open MPI may hold a mutex, is over long before.
+constexpr unsigned kPollsInVain = 16;
 constexpr int kIs32Bits = 1;  // MCA_BTL_ATOMIC_FLAG_32BIT
 
 using Completion = void (*)(void* transport, void* endpoint, void* local, void* local_key,
@@ -42,6 +44,8 @@ struct Window {
   size_t earlier_failures = failed_ranks().size();
   std::atomic<bool> is_damaged = false;
   std::atomic<size_t> open_transfers = 0;  // their ends may write to a caller's stack
+  std::atomic<unsigned> idle_polls = 0;    // since a death, and since the last transfer
+  std::atomic<bool> is_abandoned = false;  // in mid-call, so no other may follow
 
   // From then on a lock may be a dead rank's, and a transfer may have been cut short.
   bool has_met_death() const {
@@ -101,6 +105,7 @@ int begin(void* channel, void* endpoint, void* local, uint64_t remote, void* loc
       new Transfer{window, endpoint, local, local_key, kGets ? bytes : 0, complete, context, data};
   transfers.insert(transfer);
   ++window->open_transfers;
+  window->idle_polls = 0;
   const auto call = real.*kOperation;
   lock.unlock();
   const int outcome = is_in_vain ? kUnreachable
@@ -153,15 +158,42 @@ template <typename Call>
 int synchronize(MPI_Win handle, Call call) {
   const std::shared_ptr<Window> window = window_of(handle);
   if (!window) return call();
+  if (window->is_abandoned) return MPIX_ERR_PROC_FAILED;
   Window* const outer = std::exchange(awaited, window.get());
   int error = MPI_SUCCESS;
   try {
     error = call();
   } catch (const WaitInVain&) {
+    window->is_abandoned = true;
     window->is_damaged = true;
   }
   awaited = outer;
   return window->is_damaged ? MPIX_ERR_PROC_FAILED : error;
+}
+
+int fail_if_damaged(MPI_Request request) {
+  RequestFields& fields = fields_of(request);
+  const auto window = window_of(reinterpret_cast<MPI_Win>(fields.comm));  // that is a union
+  if (window && window->is_damaged) fields.status.MPI_ERROR = MPIX_ERR_PROC_FAILED;
+  return MPI_SUCCESS;
+}
+
+// Open MPI drops the errors of a request's parts. It calls a request's callback just before its
+// end.
+int follow_request(MPI_Win handle, const MPI_Request* request, int error) {
+  const std::shared_ptr<Window> window = window_of(handle);
+  if (error != MPI_SUCCESS || !window) return error;
+  RequestFields& fields = fields_of(*request);
+  std::atomic_ref(fields.callback) = reinterpret_cast<void*>(fail_if_damaged);
+  // Another thread may have ended it already.
+  return window->is_damaged ? MPIX_ERR_PROC_FAILED : MPI_SUCCESS;
+}
+
+// No transfer may write to the buffers of a call that has failed.
+int outwait_transfers(MPI_Win handle, int error) {
+  const auto window = error == MPIX_ERR_PROC_FAILED ? window_of(handle) : nullptr;
+  while (window && window->open_transfers > 0) opal_progress();
+  return error;
 }
 
 void forget(void* key) {
@@ -182,7 +214,8 @@ int poll_or_leave_window(int (*poll)()) {
   Window* const window = std::exchange(awaited, nullptr);  // polls can nest
   const int events = poll();
   awaited = window;
-  if (window != nullptr && window->open_transfers == 0 && window->has_met_death())
+  if (window != nullptr && window->open_transfers == 0 && window->has_met_death() &&
+      ++window->idle_polls > kPollsInVain)
     throw WaitInVain();
   return events;
 }
@@ -268,8 +301,53 @@ PSET_ON_WINDOW(flush_all, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(flush_local_all, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(complete_atomic, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(start_atomic, (MPI_Group group, int hints, MPI_Win handle), (group, hints, handle))
+PSET_ON_WINDOW(post_atomic, (MPI_Group group, int hints, MPI_Win handle), (group, hints, handle))
 PSET_ON_WINDOW(wait_atomic, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(test_atomic, (MPI_Win handle, int* done), (handle, done))
+
+// These may wait for the target's lock.
+#define PSET_TRANSFER(name, parameters, arguments)                                         \
+  int ompi_osc_rdma_##name parameters {                                                    \
+    static const auto call = original(ompi_osc_rdma_##name, __func__);                     \
+    return outwait_transfers(handle, synchronize(handle, [&] { return call arguments; })); \
+  }
+#define PSET_REQUEST(name, parameters, arguments)                             \
+  int ompi_osc_rdma_##name parameters {                                       \
+    static const auto call = original(ompi_osc_rdma_##name, __func__);        \
+    const int error = synchronize(handle, [&] { return call arguments; });    \
+    return outwait_transfers(handle, follow_request(handle, request, error)); \
+  }
+#define PSET_LIST(...) __VA_ARGS__
+#define PSET_BOTH_FORMS(name, parameters, arguments)                                         \
+  PSET_TRANSFER(name, (PSET_LIST parameters, MPI_Win handle), (PSET_LIST arguments, handle)) \
+  PSET_REQUEST(r##name, (PSET_LIST parameters, MPI_Win handle, MPI_Request * request),       \
+               (PSET_LIST arguments, handle, request))
+
+PSET_BOTH_FORMS(get,
+                (void* to, int count, MPI_Datatype type, int rank, ptrdiff_t at, int far_count,
+                 MPI_Datatype far_type),
+                (to, count, type, rank, at, far_count, far_type))
+PSET_BOTH_FORMS(put,
+                (const void* from, int count, MPI_Datatype type, int rank, ptrdiff_t at,
+                 int far_count, MPI_Datatype far_type),
+                (from, count, type, rank, at, far_count, far_type))
+PSET_BOTH_FORMS(accumulate,
+                (const void* from, int count, MPI_Datatype type, int rank, ptrdiff_t at,
+                 int far_count, MPI_Datatype far_type, MPI_Op op),
+                (from, count, type, rank, at, far_count, far_type, op))
+PSET_BOTH_FORMS(get_accumulate,
+                (const void* from, int count, MPI_Datatype type, void* to, int to_count,
+                 MPI_Datatype to_type, int rank, ptrdiff_t at, int far_count, MPI_Datatype far_type,
+                 MPI_Op op),
+                (from, count, type, to, to_count, to_type, rank, at, far_count, far_type, op))
+PSET_TRANSFER(fetch_and_op,
+              (const void* from, void* to, MPI_Datatype type, int rank, ptrdiff_t at, MPI_Op op,
+               MPI_Win handle),
+              (from, to, type, rank, at, op, handle))
+PSET_TRANSFER(compare_and_swap,
+              (const void* from, const void* expected, void* to, MPI_Datatype type, int rank,
+               ptrdiff_t at, MPI_Win handle),
+              (from, expected, to, type, rank, at, handle))
 
 }  // extern "C"
 #pragma GCC visibility pop

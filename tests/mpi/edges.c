@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -339,6 +340,41 @@ static void epoch_of_the_dead(const char* call) {
   rebuild();
 }
 
+static int read_by_request(const char* call, MPI_Win window, int got[8]) {
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Datatype strided = MPI_DATATYPE_NULL;
+  if (strcmp(call, "rget_accumulate") == 0) {
+    return AND_WAIT(MPI_Rget_accumulate(NULL, 0, MPI_INT, got, 8, MPI_INT, 4, 0, 8, MPI_INT,
+                                        MPI_NO_OP, window, &request));
+  }
+  MPI_Type_vector(8, 1, 2, MPI_INT, &strided);
+  MPI_Type_commit(&strided);
+  int error =
+      MPI_Rget(got, 8, MPI_INT, strcmp(call, "rget") == 0 ? 4 : 1, 0, 1, strided, window, &request);
+  for (int done = 0; !done && !error;) error = MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+  MPI_Type_free(&strided);
+  return error;
+}
+
+/* Rank 0 dies, and rank 2 repeats that call until it fails. */
+static void transfers_beside_a_death(const char* call) {
+  MPI_Win window = MPI_WIN_NULL;
+  for (int cell = 0; cell < CELLS; ++cell) cells[cell] = 7;
+  MPI_Win_create(cells, sizeof cells, 1, MPI_INFO_NULL, comms[0], &window);
+  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+  MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == 0) raise(SIGKILL);
+  if (rank == 1) pause();
+  while (rank == 2) {
+    int got[8] = {0};
+    if (read_by_request(call, window, got)) break;
+    expect(got[0] == 7 && got[7] == 7, "a read succeeded without its data");
+  }
+  MPI_Barrier(comms[0]); /* the others serve the transfers in it */
+  rebuild();
+}
+
 static void* revoke_soon(void* nothing) {
   usleep(random() % 30000);
   MPIX_Comm_revoke(comms[0]);
@@ -390,6 +426,8 @@ int main(int argc, char** argv) {
   if (strcmp(play, "own_file") == 0) collectives_on_a_file(0);
   if (strcmp(play, "lock") == 0) writes_behind_a_lock();
   if (strncmp(play, "epoch_", 6) == 0 && pset_set_version(whole) == 1) epoch_of_the_dead(play + 6);
+  if (strncmp(play, "death_in_", 9) == 0 && pset_set_version(whole) == 1)
+    transfers_beside_a_death(play + 9);
   if (strcmp(play, "window") == 0) windows_amid_versions();
   if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
