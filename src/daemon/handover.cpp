@@ -11,7 +11,6 @@
 #include "daemon/log_shelving.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
-#include "local/unix_socket.hpp"
 #include "node/parting.hpp"
 #include "storage/durable_log.hpp"
 #include "wire/stream.hpp"
@@ -26,15 +25,13 @@ constexpr Duration kRetryInterval = 20ms;
 // The daemon of a job that has ended may be waiting for a node that has yet to hear of it.
 constexpr Duration kAfterAnEnd = Parting::kLongest + 2s;
 
-std::string sign_for(Address address) { return "pset-has-ended-at-" + to_string(address); }
-
 // Tries for as long as the failure is a PSET_CONFLICT, up to `limit`. A daemon at `holder` whose
 // job has ended is waited for, since it stays only while its ranks save their state.
 template <class Attempt>
 auto patiently(Logger& logger, Duration limit, Address holder, Attempt attempt) {
   Time give_up_at = current_time() + limit;
   for (bool told = false;; told = true) {
-    if (current_time() + limit / 2 >= give_up_at && has_sign(sign_for(holder)))
+    if (current_time() + limit / 2 >= give_up_at && has_end_sign(holder))
       give_up_at = current_time() + kAfterAnEnd;
     auto outcome = attempt();
     if (outcome || outcome.error().status != PSET_CONFLICT || current_time() >= give_up_at) {
@@ -173,8 +170,8 @@ Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
 
 std::vector<Descriptor> show_end(const DaemonOptions& options) {
   std::vector<Descriptor> signs;
-  signs.push_back(raise_sign(sign_for(options.self.address)));
-  if (options.metrics) signs.push_back(raise_sign(sign_for(*options.metrics)));
+  signs.push_back(raise_end_sign(options.self.address));
+  if (options.metrics) signs.push_back(raise_end_sign(*options.metrics));
   return signs;
 }
 

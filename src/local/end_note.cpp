@@ -5,12 +5,16 @@
 
 #include <charconv>
 
+#include "base/address.hpp"
 #include "base/own_folder.hpp"
+#include "local/unix_socket.hpp"
 
 namespace pset {
 namespace {
 
 constexpr std::string_view kReleasedName = "ended";  // up to release 0.4.0
+
+std::string sign_for(Address address) { return "pset-has-ended-at-" + to_string(address); }
 
 std::string ending_for(JobId job) { return fmt::format("\n{:016x}\n", job.value); }
 
@@ -67,5 +71,9 @@ std::optional<int32_t> read_end_note(const std::filesystem::path& dir, JobId job
 bool holds_another_runs_end(const std::filesystem::path& dir, JobId meant) {
   return read_end_note(dir) && (meant == JobId() || !read_end_note(dir, meant));
 }
+
+Descriptor raise_end_sign(Address port) { return raise_sign(sign_for(port)); }
+
+bool has_end_sign(Address port) { return has_sign(sign_for(port)); }
 
 }  // namespace pset

@@ -197,6 +197,22 @@ def test_the_next_job_waits_for_the_port_while_the_last_ones_ranks_save(site):
     Job(site, [1], "b", PSET_JOB="second").begin("--port=17000")
 
 
+def test_the_next_jobs_init_waits_for_the_folder_while_the_last_ones_ranks_save(site):
+    first = Job(site, [1], PSET_JOB="first").begin()
+    first.start_rank(1, cwd=site.folder, command=[BIN / "pset", "task", sys.executable, "-c", """
+import os, pset, time
+me = pset.attach(); me.end(); open("saving", "w")
+while not os.path.exists("saved"): time.sleep(0.02)"""])
+    eventually((site.folder / "saving").exists)
+    second = Job(site, [1], PSET_JOB="second")
+    second.spawn(1)
+    init = second.start_pset(1, "init")
+    with pytest.raises(subprocess.TimeoutExpired):
+        init.wait(7)  # a running job's folder is given up after 5 s
+    (site.folder / "saved").touch()
+    assert init.wait(PATIENCE_S) == 0
+
+
 def test_a_missed_folders_daemon_gives_its_log_to_no_emptied_node(site):
     first = Job(site, [1, 2, 3, 4, 5]).begin()
     first.kill(*first.nodes)

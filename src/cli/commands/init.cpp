@@ -12,6 +12,8 @@
 namespace pset::cli {
 namespace {
 
+constexpr Duration kSignInterval = std::chrono::seconds(1);  // see has_sign()
+
 Error has_ended(const std::filesystem::path& dir) {
   return {PSET_ENDED, fmt::format("the job in {} has ended; for a new one, remove each daemon's "
                                   "directory, or start the daemons with another --dir or --job",
@@ -43,6 +45,13 @@ bool may_be_another_job(const Daemon& daemon, const JobClaim& claim) {
          (claim.name().empty() || note->identity.name.empty());
 }
 
+// An ended job's daemon stays while its ranks save, or for a node that has yet to hear. The next
+// job's daemon waits for it.
+bool has_parting_daemon(const std::filesystem::path& dir) {
+  const Result<JobNote> note = read_job_note(dir);
+  return has_daemon(dir) && (read_end_note(dir) || (note && has_end_sign(note->address)));
+}
+
 // A batch script starts the daemons and this command at the same moment.
 Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
@@ -52,8 +61,7 @@ Daemon await_daemon(const std::filesystem::path& dir, Duration patience) {
   while (true) {
     Result<Daemon> daemon = find_own_daemon(dir, claim);
     const Duration waited = current_time() - start;
-    // An ended job's daemon may stay for a node that has yet to hear, while the next one waits.
-    if (read_end_note(dir) && has_daemon(dir)) freed = current_time();
+    if (current_time() - freed > kSignInterval && has_parting_daemon(dir)) freed = current_time();
     if (daemon) {
       if (waited > kHandoverTime || !may_be_another_job(*daemon, claim)) return std::move(*daemon);
       if (!std::exchange(told, true)) {
