@@ -1,11 +1,13 @@
 #include "cli/which_run.hpp"
 
+#include <algorithm>
 #include <thread>
 
 #include "base/duration.hpp"
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
 #include "cli/output.hpp"
+#include "cli/run/local_cluster.hpp"
 #include "cli/words.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
@@ -38,6 +40,12 @@ bool has_had_daemon(const fs::path& dir) {
   return id_of(dir / kLockName) || (id_of(dir / "lock") && read_job_note(dir));
 }
 
+bool is_shelved_cluster(const fs::path& dir) {
+  const fs::path folder = fs::weakly_canonical(dir);
+  return is_local_cluster(folder.parent_path()) &&
+         folder == previous_directory(folder.parent_path());
+}
+
 JobId run_id_in(const fs::path& dir) {
   for (const fs::path& node : daemon_directories(dir)) {
     const auto status = admin::call(node, admin::GetStatus{}, kQuickAnswer);
@@ -48,6 +56,16 @@ JobId run_id_in(const fs::path& dir) {
     if (genesis) return genesis->job;
   }
   return {};
+}
+
+void require_meant_run(const fs::path& dir) {
+  const JobId meant = JobClaim::from_environment().run;
+  if (meant == JobId() || is_shelved_cluster(dir) || is_shelved_cluster(dir.parent_path()) ||
+      std::ranges::none_of(daemon_directories(dir), has_had_daemon)) {
+    return;
+  }
+  must(check_owner(dir));
+  if (const JobId found = run_id_in(dir); found != JobId()) require_run(dir, found, meant);
 }
 
 void await_run(const fs::path& dir, JobId run, Duration patience) {

@@ -13,8 +13,15 @@ namespace pset::cli {
 // False for a copy of a log alone, and for a whole cluster's folder.
 [[nodiscard]] bool has_had_daemon(const std::filesystem::path& dir);
 
+// A local cluster that its successor has set aside.
+[[nodiscard]] bool is_shelved_cluster(const std::filesystem::path& dir);
+
 // Of the run in a daemon's or a local cluster's directory; 0 if none shows.
 [[nodiscard]] JobId run_id_in(const std::filesystem::path& dir);
+
+// Fails if $PSET_JOB_ID names another run than the one that has the directory. No run takes over a
+// copy of a log, or one that has been set aside, so whoever names those means them.
+void require_meant_run(const std::filesystem::path& dir);
 
 // For a command that was given the id. It fails if another run is still there after `patience`.
 void await_run(const std::filesystem::path& dir, JobId run, Duration patience);

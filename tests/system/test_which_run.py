@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -10,7 +11,7 @@ from pathlib import Path
 import pset
 import pytest
 from by_hand import Job
-from harness import PATIENCE_S, eventually
+from harness import PATIENCE_S, eventually, run_pset
 
 BEYOND_THE_HANDOVER_S = 6
 
@@ -155,6 +156,35 @@ def test_whoever_has_another_runs_id_is_kept_out_of_a_running_job(make_cluster, 
     monkeypatch.setenv("PSET_JOB_ID", "1234")
     with pytest.raises(pset.BadArgument, match="PSET_JOB_ID names another"):
         pset.attach(job.dir(1), rank=0, timeout=PATIENCE_S)
+
+
+@pytest.mark.parametrize("ended", [False, True])
+def test_no_command_shows_or_recovers_another_run_than_its_id_names(make_cluster, ended):
+    job = begin(make_cluster(), 1)
+    assert job.pset(1, "publish", "create", "ice", "none").returncode == 0
+    if ended:
+        end(job)
+    job.env["PSET_JOB_ID"] = "1234"
+    for command in (["recover", "--accept-losing-commits"], ["log"], ["status"], ["top"],
+                    ["report", "-o", job.cluster.folder / "page"], ["get", "ice@1"],
+                    ["diff", "ice@1", "ice@1"]):
+        done = job.pset(1, *command)
+        assert done.returncode == 1 and "and not job 0000000000001234" in done.stderr, command
+
+
+def test_a_copy_of_a_log_is_read_whatever_run_the_id_names(make_cluster):
+    job = begin(make_cluster(), 1)
+    end(job)
+    job.dir(2).mkdir()
+    shutil.copy(job.dir(1) / "log", job.dir(2))
+    job.env["PSET_JOB_ID"] = "1234"
+    assert job.id in job.pset(2, "log").stdout
+
+
+def test_pset_down_stops_no_other_run_than_its_id_names(make_cluster):
+    cluster = make_cluster().up(1)
+    down = run_pset("down", "--dir", cluster.dir, env=os.environ | {"PSET_JOB_ID": "1234"})
+    assert down.returncode == 1 and cluster.status()["state"] == "running"
 
 
 def test_a_process_whose_rank_was_taken_leaves_whenever_a_second_daemon_is_refused(make_cluster):

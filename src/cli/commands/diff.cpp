@@ -3,6 +3,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/history/replay.hpp"
+#include "cli/which_run.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -95,6 +96,7 @@ SetPointer version_of(Replay& replay, SetName set) {
 int diff(const Context& context, const DiffOptions& options) {
   SetName from_name = parse_set_name(options.from);
   const SetName to_name = options.to.empty() ? SetName{from_name.name} : parse_set_name(options.to);
+  require_meant_run(context.dir);
   Replay replay(context.dir);
   replay.warn_of_gap();
   Version last_but_one;

@@ -4,6 +4,7 @@
 
 #include "cli/history/replay.hpp"
 #include "cli/observer.hpp"
+#include "cli/which_run.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -46,6 +47,7 @@ Listing ask_daemon(const std::filesystem::path& dir, const SetName& name) {
 
 Listing read_log(const std::filesystem::path& dir, const SetName& name) {
   Listing listing{name};
+  require_meant_run(dir);
   Replay replay(dir);
   replay.warn_of_gap();
   replay.run([&](const Event& event) {

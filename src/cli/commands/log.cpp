@@ -4,6 +4,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/history/replay.hpp"
+#include "cli/which_run.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -89,6 +90,7 @@ std::string render_event(const Json& event) {
 
 int log(const Context& context, const LogOptions& options) {
   const SetName wanted = options.set.empty() ? SetName() : parse_set_name(options.set);
+  require_meant_run(context.dir);
   Replay replay(context.dir);
   replay.warn_of_gap();
   std::deque<Json> tail;

@@ -6,6 +6,7 @@
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
+#include "cli/which_run.hpp"
 
 namespace pset::cli {
 namespace {
@@ -70,6 +71,7 @@ int recover(const Context& context, const RecoverOptions& options) {
         "If the daemons can't be brought back, repeat this with {}",
         kRiskFlag);
   }
+  require_meant_run(context.dir);
   Daemon daemon = must(find_daemon(context.dir));
   auto& [dir, status] = daemon;
   if (status.job == JobId()) {

@@ -3,6 +3,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/history/page.hpp"
+#include "cli/which_run.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -70,6 +71,7 @@ Json summarize(const Chronicle& story, const std::string& file) {
 }
 
 int report(const Context& context, const std::string& file) {
+  require_meant_run(context.dir);
   const Chronicle story = read_chronicle(context.dir);
   const std::string html = render_page(story);
   std::ofstream page(file);

@@ -8,6 +8,7 @@
 #include "cli/node_names.hpp"
 #include "cli/observer.hpp"
 #include "cli/shortfall.hpp"
+#include "cli/which_run.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -233,6 +234,7 @@ std::string render_meetings(const Json& job) {
 }
 
 int status(const Context& context, const NoOptions& /*options*/) {
+  require_meant_run(context.dir);
   Result<Daemon> daemon = find_daemon(context.dir, {.roster = true});
   if (!daemon) {
     if (const std::optional<End> end = find_end(context.dir).value_or(std::nullopt)) {

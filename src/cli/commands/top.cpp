@@ -14,6 +14,7 @@
 #include "cli/commands.hpp"
 #include "cli/commands/status.hpp"
 #include "cli/observer.hpp"
+#include "cli/which_run.hpp"
 #include "cli/words.hpp"
 
 namespace pset::cli {
@@ -130,6 +131,7 @@ int top(const Context& context, const TopOptions& options) {
   if (options.interval < std::chrono::milliseconds(100)) {
     throw Failure(PSET_BAD_ARGUMENT, "--interval must be at least 100ms");
   }
+  require_meant_run(context.dir);
   must(find_daemon(context.dir));
   const bool terminal = isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
   if (terminal && !context.out.is_json()) {

@@ -5,6 +5,7 @@
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
 #include "cli/run/local_cluster.hpp"
+#include "cli/which_run.hpp"
 #include "cli/words.hpp"
 #include "launch/plan.hpp"
 #include "storage/data_directory.hpp"
@@ -107,6 +108,7 @@ int down(const Context& context, const NoOptions& /*options*/) {
   }
   require_own_folder(state);
   must(check_owner(state));
+  require_meant_run(state);
   const Run run(state);
   const size_t running = run.daemons().size();
   run.signal(SIGCONT);

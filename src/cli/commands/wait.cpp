@@ -119,10 +119,7 @@ class ClusterWatch {
   // As await_successor() does for a daemon's directory.
   void await_next_run(Duration patience) {
     // No run starts on the shelf, and the next to be put there is not the one that was asked for.
-    const fs::path folder = fs::canonical(dir_);
-    const bool shelved = is_local_cluster(folder.parent_path()) &&
-                         folder == previous_directory(folder.parent_path());
-    if (patience == Duration::zero() || shelved) return;
+    if (patience == Duration::zero() || is_shelved_cluster(dir_)) return;
     const std::optional<JobIdentity> first = run_in(dir_);
     if (!look().end) return;
     announce_wait_for_successor(dir_, patience);
