@@ -8,3 +8,4 @@
 - **Open.** A window whose ranks are all on one node may be Open MPI's `sm` kind, which is left alone: those ranks go together anyway.
 - **Cost.** An allocation and two locks for each one-sided transfer.
 - **Test.** `test_a_death_interrupts_a_fence_on_a_window`, `test_calls_on_a_window_end_at_a_death_and_succeed_only_with_their_data`, `test_a_death_interrupts_a_wait_for_a_windows_epoch`.
+  Its two cases of locks pass without the throw too.
