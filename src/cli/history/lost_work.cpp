@@ -9,9 +9,13 @@ namespace pset::cli {
 
 void WorkLedger::advance(Duration time, const Change& change, const View& view) {
   if (const std::optional<Keep>& kept = change.kept) {
-    sets_[kept->set.name] = {kept->value, time};
-    on_disk_[kept->set.name] = kept->value;
-    in_memory_.erase(kept->set.name);
+    const std::string& name = kept->set.name;
+    on_disk_[name] = kept->value;
+    // A writer in the background may commit a step that the memory has long passed.
+    if (!in_memory_.contains(name) || kept->value >= sets_[name].checkpoint) {
+      sets_[name] = {kept->value, time};
+      in_memory_.erase(name);
+    }
   }
   if (change.in_memory && change.in_memory->fate == MemoryCheckpoint::Fate::kCommitted) {
     const std::string& name = change.in_memory->world.name;
@@ -46,7 +50,8 @@ Duration WorkLedger::lose_memory(const std::string& set) {
   } else {
     sets_.erase(set);
   }
-  return std::exchange(in_memory_[set], {});
+  const auto lost = in_memory_.extract(set);
+  return lost ? lost.mapped() : Duration();
 }
 
 }  // namespace pset::cli

@@ -75,6 +75,16 @@ def test_the_report_counts_lost_work_from_the_checkpoint_or_the_restart(start_wo
     assert page.count("after checkpoint 7") == 2 and "(by launcher on " in page
 
 
+def test_lost_work_counts_from_the_memory_though_an_older_step_has_reached_the_disk(start_job):
+    job = start_job()
+    job.commit(10)
+    job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8")
+    job.await_log("committed checkpoint 8")
+    job.crash()
+    job.world.finish()
+    assert [fault["checkpoint"] for fault in report_of(job.world)["faults"]] == [10]
+
+
 def test_a_launcher_that_is_asked_to_leave_is_no_fault(start_world):
     world = start_world("--spare-nodes", 1)
     world.ranks()
