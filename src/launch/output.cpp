@@ -10,6 +10,7 @@
 #include <climits>
 #include <csignal>
 #include <cstring>
+#include <set>
 
 #include "base/duration.hpp"
 #include "base/lists.hpp"
@@ -47,10 +48,9 @@ Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock)
   output->slots_.resize(slots);
   Result<> made;
   for (Slot& slot : output->slots_) made = made.and_then([&] { return output->renew(slot, ""); });
-  return made.and_then([&] { return output->add_pipe(O_NONBLOCK, ""); })
+  return made.and_then([&] { return output->add_pipe(O_NONBLOCK, "", &output->own_errors_); })
       .map([&](Descriptor errors) {
         output->own_errors_ = std::move(errors);
-        output->added_.back().is_own = true;
         std::promise<void> done;
         output->done_ = done.get_future();
         output->thread_ = std::thread([self = output.get(), done = std::move(done)]() mutable {
@@ -110,14 +110,14 @@ void Output::note_loss(std::string_view why) {
 
 // The old channels may still hold another rank's lines. Their end wakes the thread.
 Result<> Output::renew(Slot& slot, const std::string& label) {
-  return add_terminal(label).and_then([&](Descriptor output) {
-    return add_pipe(0, label).map([&](Descriptor errors) {
+  return add_terminal(label, &slot.output).and_then([&](Descriptor output) {
+    return add_pipe(0, label, &slot.errors).map([&](Descriptor errors) {
       slot = {std::move(output), std::move(errors), label};
     });
   });
 }
 
-Result<Descriptor> Output::add_terminal(const std::string& label) {
+Result<Descriptor> Output::add_terminal(const std::string& label, const Descriptor* stream) {
   termios raw{};
   cfmakeraw(&raw);
   std::array<int, 2> ends{};
@@ -126,18 +126,19 @@ Result<Descriptor> Output::add_terminal(const std::string& label) {
     return fail_errno("open a terminal or a pipe for a slot's output");
   }
   for (const int end : ends) fcntl(end, F_SETFD, FD_CLOEXEC);
-  return add_channel(ends, STDOUT_FILENO, label);
+  return add_channel(ends, STDOUT_FILENO, label, stream);
 }
 
-Result<Descriptor> Output::add_pipe(int flags, const std::string& label) {
+Result<Descriptor> Output::add_pipe(int flags, const std::string& label, const Descriptor* stream) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC | flags) != 0) return fail_errno("make a pipe for output");
-  return add_channel(ends, STDERR_FILENO, label);
+  return add_channel(ends, STDERR_FILENO, label, stream);
 }
 
-Descriptor Output::add_channel(std::array<int, 2> ends, int target, const std::string& label) {
+Descriptor Output::add_channel(std::array<int, 2> ends, int target, const std::string& label,
+                               const Descriptor* stream) {
   const std::lock_guard lock(mutex_);
-  added_.push_back({Descriptor(ends[0]), target, label});
+  added_.push_back({Descriptor(ends[0]), target, label, stream});
   return Descriptor(ends[1]);
 }
 
@@ -179,9 +180,16 @@ void Output::run() {
     set_idle_on({});
     const Time last_polled = std::exchange(polled, current_time());
     patience = kIdle;
+    std::set<const Descriptor*> served;
     for (size_t position = 0; position < watched.size(); ++position) {
       Channel& channel = channels[position];
       const bool readable = watched[position].revents != 0;
+      // A dead rank's lines go before its successor's, unless something keeps adding to them.
+      if (readable && !served.insert(channel.stream).second &&
+          channel.rounds_behind < kReadsToEmpty) {
+        ++channel.rounds_behind;
+        continue;
+      }
       // More of a line may have come long ago, while we waited for our own reader.
       channel.waited += polled - (readable ? idle_since : last_polled);
       // A process that has detached may hold it open, or even keep writing to it.
@@ -211,7 +219,7 @@ bool Output::take_in(Channel& channel) {
     channel.waited = std::min(channel.waited, Duration());
   }
   channel.buffered += bytes;
-  if (!channel.is_own) bytes_read_ += count;
+  if (channel.stream != &own_errors_) bytes_read_ += count;
   return true;
 }
 

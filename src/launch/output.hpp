@@ -64,11 +64,12 @@ class Output {
     Descriptor source;
     int target = -1;
     std::string label;
-    std::string buffered;  // the start of a line
-    Duration waited{};     // for more of it
-    bool in_line = false;  // some of that line has been written
-    int last_reads = 0;    // since finish()
-    bool is_own = false;   // the launcher's
+    const Descriptor* stream = nullptr;  // where its other end is, or was
+    std::string buffered;                // the start of a line
+    Duration waited{};                   // for more of it
+    bool in_line = false;                // some of that line has been written
+    int last_reads = 0;                  // since finish()
+    int rounds_behind = 0;               // an earlier channel of its stream
 
     [[nodiscard]] bool is_in_a_line() const {
       return buffered.empty() ? in_line : buffered.back() != '\n';
@@ -84,10 +85,11 @@ class Output {
   Output() = default;
   [[nodiscard]] Result<> renew(Slot& slot, const std::string& label);
   // Each returns the end to write to.
-  [[nodiscard]] Result<Descriptor> add_terminal(const std::string& label);
-  [[nodiscard]] Result<Descriptor> add_pipe(int flags, const std::string& label);
+  [[nodiscard]] Result<Descriptor> add_terminal(const std::string& label, const Descriptor* stream);
+  [[nodiscard]] Result<Descriptor> add_pipe(int flags, const std::string& label,
+                                            const Descriptor* stream);
   [[nodiscard]] Descriptor add_channel(std::array<int, 2> ends, int target,
-                                       const std::string& label);
+                                       const std::string& label, const Descriptor* stream);
   [[nodiscard]] bool update(std::vector<Channel>& channels);
   void run();
   void set_idle_on(const std::vector<pollfd>& watched);

@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 from pathlib import Path
+import time
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually, is_running, run_pset, is_stopped, stat_fields
@@ -66,6 +67,20 @@ def test_a_killed_ranks_open_line_does_not_run_into_its_successors(make_cluster)
     assert job.stdout.read(len("0: energy 1")) == "0: energy 1"
     cluster.json("restart")
     assert job.communicate(timeout=PATIENCE_S)[0] == "\n0: 20 steps\n"
+
+
+def test_a_killed_ranks_lines_wait_for_a_slow_reader_before_its_successors(make_cluster):
+    cluster = make_cluster()
+    script = f"""cd {cluster.folder}; [ $PSET_RESTARTS = 1 ] && echo new && exec touch over
+                 while printf '\\nan old line'; do :; done"""
+    job = cluster.start_pset("run", "--mpi", "--nodes", 1, "--layout",
+                             cluster.layout('[[set]]\nname = "all"\nranks = "0"\n'),
+                             "dash", "-c", script)
+    job.stdout.readline()
+    time.sleep(1)  # for all buffers to fill
+    cluster.json("restart")
+    eventually((cluster.folder / "over").exists)
+    assert job.stdout.read().splitlines()[-1].endswith("new")
 
 
 def test_lines_that_wait_for_the_reader_keep_their_label_when_a_slots_rank_changes(make_cluster):
