@@ -101,7 +101,8 @@ struct RosterChange {
 struct Genesis {
   JobId job;
   Settings settings;
-  PSET_FIELDS(job, settings)
+  Duration began{};  // its entry's time; 0 before format 7
+  PSET_FIELDS(job, settings, began)
 };
 
 struct Entry {

@@ -82,6 +82,7 @@ void Founding::append_first_entry() {
     if (node.value < roster->added.size()) roster->added[node.value].incarnation = incarnation;
   }
   first_.roster = std::move(roster);
+  first_.genesis->began = first_.time;
   log_.append(std::make_shared<const Entry>(std::move(first_)));
 }
 

@@ -11,10 +11,10 @@
 namespace pset {
 namespace {
 
-// A clock that is behind the last skip still gives the floor its last twelve digits. A fixed step
+// A clock that is behind the last skip still gives the floor its last 14 digits. A fixed step
 // would be taken again by the next skip, if this one's entry were lost.
 Version floor_after(Version floor, VersionSkip skip) {
-  constexpr uint64_t kLap = 1'000'000'000'000;
+  constexpr uint64_t kLap = 100'000'000'000'000;
   if (skip.beyond > floor) return skip.beyond;
   return Version(skip.beyond.value + ((floor.value - skip.beyond.value) / kLap + 1) * kLap);
 }

@@ -4,15 +4,15 @@
 
 #include "base/hash.hpp"
 #include "base/lists.hpp"
+#include "node/version_skip.hpp"
 
 namespace pset {
 namespace {
 
-// Lost entries may hold an earlier skip, so only the clock is beyond all of their versions: no name
-// gets a million in a second.
-std::string skip_versions(Duration wall_time) {
-  const int64_t count = std::chrono::ceil<std::chrono::seconds>(wall_time).count() * 1'000'000;
-  return encode(Batch{{Change{.skip = VersionSkip{Version(std::max<int64_t>(count, 0))}}}});
+std::string first_batch(const Log& log, Duration wall_time, bool may_lack_commits) {
+  if (!may_lack_commits) return {};
+  const NodeId self(log.term().value % kMaxNodes);
+  return encode(Batch{{Change{.skip = skip_versions(log.genesis(), self, wall_time)}}});
 }
 
 }  // namespace
@@ -22,7 +22,7 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, L
     : log_(log),
       applier_(applier),
       patience_(patience),
-      replicator_(log, patience, now, wall_time, may_lack_commits ? skip_versions(wall_time) : ""),
+      replicator_(log, patience, now, wall_time, first_batch(log, wall_time, may_lack_commits)),
       grantor_(std::move(grantor)),
       judge_(log.membership(), applier.directory(), patience, log.term(), now),
       next_entry_(applier.directory()),
