@@ -96,9 +96,9 @@ bool is_quorum(const Tally& tally, const Roster& roster) {
       ((tally.named & roster.voters()) - assenting).empty()) {
     return true;
   }
-  const bool synced = is_majority(tally.readable - roster.absent(), roster.voters());
-  return is_majority(tally.readable, roster.voters()) &&
-         awaited(synced ? assenting : tally.yes, roster).empty();
+  const bool synced = is_majority(tally.yes - roster.absent(), roster.voters());
+  const Bitmap& heard = synced ? assenting : tally.yes;
+  return is_majority(tally.readable & heard, roster.voters()) && awaited(heard, roster).empty();
 }
 
 }  // namespace pset

@@ -33,7 +33,7 @@ struct Tally {
   Bitmap alive;
   Bitmap yes;
   Bitmap standing;                      // said yes, in good standing
-  Bitmap readable;                      // said yes, with a readable log
+  Bitmap readable;                      // said yes or assented, with a readable log
   Bitmap no;                            // will never say yes to this wave
   Term term;                            // the highest that any of them has seen
   std::vector<Admission> incarnations;  // of yeses to a Census or Vouch; for Grant::unlisted

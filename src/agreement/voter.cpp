@@ -85,11 +85,13 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   // A daemon that has restarted on a full disk is never admitted, but its ranks need a lease.
   if (given == Answer::kAssent && beat && !listed)
     tally.incarnations.push_back({self, membership.incarnation()});
+  if (given != Answer::kYes && given != Answer::kAssent) return;
+
+  if (log_.readable()) tally.readable = tally.alive;
+  if (log_.torn() && std::holds_alternative<Vote>(wave.question)) tally.torn = tally.alive;
   if (given != Answer::kYes) return;
 
   tally.yes = tally.alive;
-  if (log_.readable()) tally.readable = tally.alive;
-  if (log_.torn() && std::holds_alternative<Vote>(wave.question)) tally.torn = tally.alive;
   if (diskless_ && std::holds_alternative<Census>(wave.question)) tally.diskless = tally.alive;
   if (membership.good_standing()) tally.standing = tally.alive;
   // A worse log may have an older roster, in which some who answered the operator have no seat.

@@ -41,8 +41,8 @@ std::string what_is_missing(const admin::Status& status) {
         counted(majority - status.answering, "daemon"));
   }
   if (const std::optional<std::string> join = unfinished_join(status)) return *join;
-  if (status.standing < majority && status.readable < majority && status.awaited.empty() &&
-      !status.voteless.empty()) {
+  if (status.standing < majority && status.awaited.empty() &&
+      status.answering < majority + status.voteless.count()) {
     return fmt::format("the log can't be written on {} ({}): make room there, or mend the disks",
                        name_nodes(status.voteless),
                        list_some(hosts_of(status.roster, status.voteless)));

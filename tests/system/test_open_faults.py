@@ -10,8 +10,6 @@ SCRIPTS = BIN.parent / "test/test_sim"
 FAULTS = {
     "ACrashDuringInit": ("no disk records a census, so theirs pass for emptied ones",
                          "status.job == JobId"),
-    "ARestartGoesOn": ("the readable majority must be among those that have synced",
-                       "eventually.*in_touch"),
     "AJoinerThatDies": ("its seat counts from when it is logged, and the dead node's still does",
                         "of: stage.daemon.*in_touch"),
     "ATotalRestartUnder": ("each wave needs every seat", "eventually.*good_standing"),

@@ -117,6 +117,16 @@ TEST(Quorum, AssentCountsOnlyInAWaveThatBeganAfterTheMajorityHadSynced) {
   EXPECT_FALSE(holds(6, 6s, 7s));
 }
 
+TEST(Quorum, AnAssentersLogCountsAsReadableOnlyWhereItsAssentCounts) {
+  Tally tally{.yes = seats({0, 1}), .readable = seats({0, 2}), .assent = seats({2})};
+  EXPECT_TRUE(is_quorum(tally, roster_of(3)));
+  tally.torn = seats({2});
+  EXPECT_FALSE(is_quorum(tally.without_risks(), roster_of(3)));
+
+  const Roster roster = roster_of(11).changed({.absent = seats({10})});
+  EXPECT_FALSE(is_quorum({.yes = first_seats(10), .readable = seats({0, 1, 2, 3, 4, 10})}, roster));
+}
+
 TEST(Quorum, AnExactHalfIsNone) {
   const Bitmap half = seats({0, 1});
   EXPECT_FALSE(is_quorum({half, half, half, half}, roster_of(4)));

@@ -40,15 +40,6 @@ TEST(OpenFaults, DISABLED_ACrashDuringInitLeavesAJobThatRunsOrNone) {
   EXPECT_TRUE(status.in_touch || status.job == JobId());
 }
 
-TEST(OpenFaults, DISABLED_ARestartGoesOnBesideOneFullDiskAndOneEmptyOne) {
-  Stage stage(3);
-  for (const Machine machine : stage.cluster.all_but({})) stage.power_off(machine);
-  stage.daemon(1).disk().roll_back(0);
-  stage.daemon(2).set_disk_full(true);
-  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
-  EXPECT_TRUE(stage.eventually([&] { return stage.daemon(0).status().in_touch; }));
-}
-
 TEST(OpenFaults, DISABLED_AnUntetheredProcessThatDiedWithItsDaemonIsOutWithinTenSeconds) {
   Stage stage({.nodes = 3, .settings = {.process_timeout = 15s}, .tethers = false}, ocean_of(3));
   const std::vector<Process*> ranks = stage.attach_ranks(3);

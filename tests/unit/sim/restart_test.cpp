@@ -290,5 +290,28 @@ TEST(RestartUnderLoss, ACoordinatorStaysWhileEachSeatAnswersNowAndThen) {
   stage.settle();
 }
 
+TEST(Restart, ARestartGoesOnBesideOneFullDiskAndOneEmptyOne) {
+  Stage stage(3);
+  for (const Machine machine : stage.cluster.all_but({})) stage.power_off(machine);
+  stage.daemon(1).disk().roll_back(0);
+  stage.daemon(2).set_disk_full(true);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+  EXPECT_TRUE(stage.eventually([&] { return stage.daemon(0).status().in_touch; }));
+}
+
+TEST(Restart, ACommitSurvivesOnAFullDiskAlone) {
+  Stage stage(3);
+  Process& author = stage.observer(0);
+  stage.power_off(2);
+  ASSERT_EQ(stage.publish(author, create("ice")).status, PSET_OK);
+  for (const Machine machine : {0, 1}) stage.power_off(machine);
+  stage.daemon(1).disk().roll_back(0);
+  Daemon& holder = stage.daemon(0);
+  holder.set_disk_full(true);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.start();
+  holder.node().write_failed(holder.now(), holder.disk().state().last);
+  EXPECT_EQ(stage.publish(stage.observer(2), create("ice")).status, PSET_CONFLICT);
+}
+
 }  // namespace
 }  // namespace pset::sim
