@@ -5,6 +5,17 @@ namespace {
 
 constexpr Duration kLongestFirstCommit = std::chrono::seconds(30);
 
+// A disk that is only slow holds up no job, so its daemon is named in the first entry too.
+Bitmap willing(const Tally& census) {
+  Bitmap named;
+  for (const Admission& admission : census.incarnations) named.set(admission.node);
+  return named;
+}
+
+auto progress_of(const Tally& census) {
+  return std::pair(census.incarnations.size(), census.yes.count());
+}
+
 }  // namespace
 
 Founding::Founding(Log& log, const Patience& patience, Entry first, Time now, Duration wait)
@@ -31,7 +42,7 @@ void Founding::count(Time now, const Census& census, const Tally& tally) {
     std::string name = "a daemon";
     (tally.no & hosts.voters()).for_each([&](NodeId node) { name = hosts.host(node).name; });
     fate_ = fail(PSET_CONFLICT, "{} already belongs to a job, or is in another `pset init`", name);
-  } else if (tally.yes.count() >= census_.yes.count()) {
+  } else if (progress_of(tally) >= progress_of(census_)) {
     census_ = tally;
     census_at_ = Time(census.asked_at);
   }
@@ -57,14 +68,19 @@ bool Founding::tick(Time now, Questions& questions) {
 
   forget_if_stale(now);
   const Bitmap& hosts = log_.membership().latest().voters();
-  const bool impatient = now >= give_up_at_;
+  impatient_ = now >= give_up_at_;
+  const bool awaits_disks = is_majority(willing(census_), hosts);
   if (!log_.empty()) {
     fate_ = fail(PSET_CONFLICT, "these daemons already belong to a job");
-  } else if ((hosts - census_.yes).empty() || (impatient && is_majority(census_.yes, hosts))) {
+  } else if (is_majority(census_.yes, hosts) &&
+             (impatient_ || (hosts - willing(census_)).empty())) {
     append_first_entry();
     founded_ = true;
     give_up_at_ = now + kLongestFirstCommit;
-  } else if (impatient) {
+  } else if (now >= give_up_at_ + kLongestFirstCommit && awaits_disks) {
+    fate_ = fail(PSET_NO_QUORUM, "only {} of {} daemons could write their logs in time",
+                 census_.yes.count(), hosts.count());
+  } else if (impatient_ && !awaits_disks) {
     fate_ =
         fail(PSET_NO_QUORUM, "only {} of {} daemons answer", census_.yes.count(), hosts.count());
   } else if (now >= repeat_at_) {
@@ -88,7 +104,8 @@ void Founding::append_first_entry() {
 
 Time Founding::deadline() const {
   if (fate_) return founded_ || withdrawn_ ? kNever : Time();
-  return founded_ ? give_up_at_ : std::min(repeat_at_, give_up_at_);
+  if (founded_) return give_up_at_;
+  return impatient_ ? repeat_at_ : std::min(repeat_at_, give_up_at_);
 }
 
 }  // namespace pset

@@ -11,7 +11,8 @@ namespace pset {
 
 class Founding {
  public:
-  // `first` lacks only its roster. After `wait` for all hosts, a majority will do.
+  // `first` lacks only its roster. After `wait` for all hosts, a majority will do. In either case a
+  // majority must have synced its yes.
   Founding(Log& log, const Patience& patience, Entry first, Time now, Duration wait);
 
   // Takes the tally so far of one of this daemon's censuses.
@@ -38,6 +39,7 @@ class Founding {
   Time give_up_at_;
   Tally census_;  // the fullest one that is still good
   Time census_at_{};
+  bool impatient_ = false;
   bool withdrawn_ = false;
   bool founded_ = false;
   std::optional<Result<>> fate_;

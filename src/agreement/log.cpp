@@ -35,7 +35,9 @@ Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, siz
       handed_commit_(recovered.commit),
       handed_readable_(recovered.readable),
       durable_readable_(recovered.readable),
-      torn_(recovered.torn && recovered.readable) {
+      torn_(recovered.torn && (recovered.readable || recovered.enlisted)),
+      enlisted_(recovered.enlisted),
+      handed_enlisted_(enlisted_) {
   if (recovered.base != Index()) {
     const Result<SnapshotPointer> snapshot = disk_.read_whole_snapshot();
     if (!snapshot) {
@@ -129,6 +131,8 @@ void Log::index_entry(const Entry& entry) {
     // All copies of a job's first entry are equal, so nothing can ever replace it.
     genesis_ = in_force(*entry.genesis);
     commit_through(last_);
+    if (const auto self = membership_.self(); self && enlisted_)
+      readable_ = readable_ || membership_.latest().incarnation(*self) == enlisted_->incarnation;
   }
 }
 
@@ -296,11 +300,14 @@ std::optional<Write> Log::take_write(Time now) {
   readable_ = readable_ || membership_.good_standing() || membership_.seat_is_new();
   torn_ = torn_ && (!membership_.good_standing() || has_gap());
   const bool changed = handed_ != LogPosition{term_, last_} || handed_readable_ != readable_ ||
-                       handed_torn_ != torn_ || rebase_.has_write();
+                       handed_torn_ != torn_ || handed_enlisted_ != enlisted_ ||
+                       rebase_.has_write();
   if ((voteless_ || !changed) && now < deadline()) return std::nullopt;
 
   Write write = next_write();
   write.torn = handed_torn_ = torn_;
+  handed_enlisted_ = enlisted_;
+  if (empty()) write.enlisted = enlisted_;
   rebase_.write_begun(write);
   handed_ = {term_, Index(write.first.previous().value + write.entries.size())};
   handed_commit_ = write.commit;
@@ -351,6 +358,7 @@ void Log::write_finished() {
   rebase_.write_finished();
   durable_ = handed_;
   durable_readable_ = handed_readable_;
+  durable_enlisted_ = handed_enlisted_;
   refill_.clear();
   if (handed_all_ && !overdue_) voteless_ = lacks_history_ = false;
   if (!voteless_) borrowed_ = {};

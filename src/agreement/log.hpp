@@ -63,6 +63,12 @@ class Log {
 
   // Does nothing unless the term is higher.
   void adopt(Term term);
+  // Stores that this incarnation has said yes to a census. A first entry that names it then shows
+  // that this disk has lost nothing of the job, and makes the log readable.
+  void enlist(JobId job) { enlisted_ = {job, membership_.incarnation()}; }
+  [[nodiscard]] bool has_enlisted(JobId job) const {
+    return durable_enlisted_ == Enlistment{job, membership_.incarnation()};
+  }
   // For the coordinator of the current term, and for `pset init`.
   void append(EntryPointer entry);
   // Takes what it can of a segment of any term, and adopts that term. False if there is a gap.
@@ -165,7 +171,10 @@ class Log {
   bool durable_readable_;
   bool torn_;
   bool handed_torn_ = false;  // the start has cut the torn record, so only a write keeps the fact
-  bool handed_all_ = false;   // the last write reached the end that the log had then
+  std::optional<Enlistment> enlisted_;
+  std::optional<Enlistment> handed_enlisted_;
+  std::optional<Enlistment> durable_enlisted_;
+  bool handed_all_ = false;  // the last write reached the end that the log had then
   bool writing_ = false;
   Time handed_at_{};
   Time overdue_at_ = kNever;  // of the write under way, once the job has committed without it

@@ -3,11 +3,21 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "agreement/snapshot.hpp"
 
 namespace pset {
+
+// A yes to the census of `pset init`.
+struct Enlistment {
+  JobId job;
+  Incarnation incarnation;
+
+  bool operator==(const Enlistment&) const = default;
+  PSET_FIELDS(job, incarnation)
+};
 
 // All of it or none must survive a crash.
 struct Write {
@@ -22,6 +32,7 @@ struct Write {
   // It becomes the base, which `archive` reaches exactly. `first` is beyond it.
   std::shared_ptr<const SnapshotParts> snapshot;
   bool torn = false;  // from the dropping of a bad last record until the daemon is admitted
+  std::optional<Enlistment> enlisted;  // only while the log is empty
 };
 
 // What a disk held at start-up: the last write's state. After damage, `readable` is false.
@@ -32,6 +43,7 @@ struct Recovered {
   Index last;
   Index base;
   bool torn = false;  // a last record was dropped, which may have been acknowledged
+  std::optional<Enlistment> enlisted;  // none after damage
 };
 
 // Reads what finished writes have stored. Each call can fail with PSET_PENDING: ask again at a

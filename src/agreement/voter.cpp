@@ -89,10 +89,13 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
 
   if (log_.readable()) tally.readable = tally.alive;
   if (log_.torn() && std::holds_alternative<Vote>(wave.question)) tally.torn = tally.alive;
+  if (std::holds_alternative<Census>(wave.question) && !log_.voteless()) {
+    if (diskless_) tally.diskless = tally.alive;
+    tally.incarnations.push_back({self, membership.incarnation()});
+  }
   if (given != Answer::kYes) return;
 
   tally.yes = tally.alive;
-  if (diskless_ && std::holds_alternative<Census>(wave.question)) tally.diskless = tally.alive;
   if (membership.good_standing()) tally.standing = tally.alive;
   // A worse log may have an older roster, in which some who answered the operator have no seat.
   const std::optional<LogPosition> last = last_of_candidate(wave);
@@ -100,10 +103,7 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
     tally.vouched = tally.alive;
     tally.named = *vouched_;
   }
-  if (std::holds_alternative<Census>(wave.question) ||
-      std::holds_alternative<Vouch>(wave.question)) {
-    tally.incarnations.push_back({self, membership.incarnation()});
-  }
+  if (polled) tally.incarnations.push_back({self, membership.incarnation()});
 }
 
 // Whether the origin means this daemon by this seat. The host list is only a guess at the seats,
@@ -116,7 +116,8 @@ bool Voter::counts_in(const Wave& wave) const {
 }
 
 Voter::Answer Voter::answer(Time now, const Wave& wave) {
-  if (const auto* census = std::get_if<Census>(&wave.question)) return enlist(now, *census);
+  if (const auto* census = std::get_if<Census>(&wave.question))
+    return enlist(now, wave.id, *census);
   if (log_.empty()) return Answer::kNotYet;
   if (wave.job != log_.genesis().job) return Answer::kAbstain;
 
@@ -183,7 +184,10 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
 }
 
 // Of two founders at once, the one with the lower id is refused and withdraws, and the other waits.
-Voter::Answer Voter::enlist(Time now, const Census& census) {
+Voter::Answer Voter::enlist(Time now, WaveId wave, const Census& census) {
+  // A wave is considered again until the disk has synced, which must renew no reservation.
+  const bool fresh = wave.number > censuses_[census.job];
+  if (fresh) censuses_[census.job] = wave.number;
   const std::optional<JobId> rival = reserved_for(now);
   if (census.withdrawn) {
     if (rival == census.job) reserved_until_ = now;
@@ -191,9 +195,12 @@ Voter::Answer Voter::enlist(Time now, const Census& census) {
   }
   if (!log_.empty() || rival > census.job) return Answer::kNo;
   if (rival && *rival != census.job) return Answer::kAbstain;
+  const Answer consent = log_.has_enlisted(census.job) ? Answer::kYes : Answer::kAssent;
+  if (!fresh) return rival ? consent : Answer::kAbstain;
   reserved_for_ = census.job;
   reserved_until_ = now + Census::kReservation;
-  return Answer::kYes;
+  log_.enlist(census.job);
+  return consent;
 }
 
 std::optional<JobId> Voter::reserved_for(Time now) const {

@@ -1,6 +1,7 @@
 // How one daemon answers waves, its own included.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "agreement/log.hpp"
@@ -66,7 +67,7 @@ class Voter {
   [[nodiscard]] Answer answer_pre_vote(Time now, const Wave& wave, const PreVote& asked);
   Answer answer_beat(Time now, const Beat& beat);
   Answer answer(Time now, const Wave& wave);
-  Answer enlist(Time now, const Census& census);
+  Answer enlist(Time now, WaveId wave, const Census& census);
   void take_note(Time now, const Wave& wave, const Vouch& vouch);
   Answer vote(const Vote& vote, Incarnation candidate);
   // Long enough for a lost request or pull to have been repeated several times.
@@ -83,6 +84,7 @@ class Voter {
   Term voted_in_;
   std::optional<Incarnation> voted_for_;
   std::optional<Contact> contact_;
+  std::map<JobId, uint64_t> censuses_;  // the number of each founder's newest wave
   JobId reserved_for_;
   Time reserved_until_{};
   std::optional<Bitmap>

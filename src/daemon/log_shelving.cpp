@@ -243,6 +243,13 @@ bool is_blank(const fs::path& dir) {
          read_log_header(dir);
 }
 
+bool has_only_enlisted(const fs::path& dir) {
+  const auto header = read_log_header(dir);
+  if (!header || header->version != log_format::kVersion) return false;  // old logs can be long
+  const auto log = StoredLog::open_read_only(dir);
+  return log && (*log)->has_only_enlisted();
+}
+
 Result<> shelve(const fs::path& dir, const fs::path& shelf) {
   if (Result<> vacated = vacate(shelf); !vacated) return vacated;
   std::error_code error;
@@ -339,10 +346,11 @@ Result<> put_away(const fs::path& dir, const JobIdentity& job, Logger& logger) {
 
 Result<bool> has_log_of(const fs::path& dir, const JobIdentity& job) {
   Result<bool> here = is_there(dir / kFileName).and_then([&](bool there) {
-    return there && !is_blank(dir) ? is_of(dir, job) : false;
+    return there && !is_blank(dir) && !has_only_enlisted(dir) ? is_of(dir, job) : false;
   });
   if (!here || *here) return here;
-  return find_shelf(dir, job).map([](const auto& shelf) { return shelf.has_value(); });
+  return find_shelf(dir, job).map(
+      [](const auto& shelf) { return shelf && !has_only_enlisted(*shelf); });
 }
 
 bool holds_an_end(const fs::path& dir) {

@@ -19,6 +19,8 @@ class OtherRuns {
 
   // The log is, or has been, one that its run may rely on.
   void note_readable() { was_readable_ = true; }
+  // Its disk has a yes to this job's census.
+  void note_census(JobId job) { viable_.insert(job); }
   // The log may be a copy of a run that is over, so nobody may be answered from it. Only a
   // coordinator shows that it is not, since a run that is at work may be out of reach.
   [[nodiscard]] bool is_unsure(Time now, const Node& node);

@@ -254,8 +254,9 @@ void Relay::report(Time now, Passage& passage) {
   // A leaf that waits for its disk says nothing meanwhile, as most rounds need no assent. One that
   // is repeated may. And there are no beats to tell a candidate a slow disk from a dead daemon.
   const Segment* segment = passage.wave->segment();
-  const bool wants_assent =
-      std::holds_alternative<Vote>(passage.wave->question) || (segment && segment->entries.empty());
+  const bool wants_assent = std::holds_alternative<Vote>(passage.wave->question) ||
+                            std::holds_alternative<Census>(passage.wave->question) ||
+                            (segment && segment->entries.empty());
   const bool leaf = passage.served.empty() && !wants_assent;
   if (!reporting || leaf) passage.partial_at = kNever;
   if (!reporting) return;

@@ -44,8 +44,8 @@ bool is_torn(const StoredLog& log) { return log.dropped_bytes() > 0 && log.has_r
 // A record that says what reading the log has shown.
 std::string restate(const StoredLog& log, const std::optional<JobIdentity>& job) {
   const Recovered& state = log.state();
-  const Write same{state.term, state.readable, state.commit, state.last.next(), {}, {},
-                   {},         state.torn};
+  const Write same{state.term, state.readable, state.commit,  state.last.next(), {}, {},
+                   {},         state.torn,     state.enlisted};
   return log_format::make_record(log.end(), same, job).bytes;
 }
 
@@ -161,7 +161,9 @@ Result<std::unique_ptr<StoredLog>> DurableLog::find(const Options& options) {
     return fail(PSET_BAD_ARGUMENT, "the log in {} is of {}, with another name or host list",
                 options.dir.string(), describe_job(log.job()->name));
   }
-  if (!log.header() || log.header()->owner == options.owner || !log.has_records()) return found;
+  if (!log.header() || log.header()->owner == options.owner || !log.has_records() ||
+      log.has_only_enlisted())
+    return found;
   return fail(PSET_BAD_ARGUMENT, "{} belongs to the daemon at {}, not to one at {}",
               options.dir.string(), to_string(log.header()->owner), to_string(options.owner));
 }

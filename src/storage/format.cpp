@@ -123,6 +123,7 @@ bool Base::valid() const {
 EncodedRecord make_record(Place place, const Write& write, std::optional<JobIdentity> job) {
   Record record{write.term, write.readable, write.commit, write.first, {}, std::move(job)};
   record.torn = write.torn;
+  record.enlisted = write.enlisted;
   std::string bytes(kRecordHeaderBytes, '\0');
   append_piece(bytes, record);
   for (const EntryPointer& entry : write.entries) {

@@ -44,7 +44,10 @@ Result<std::unique_ptr<StoredLog>> StoredLog::open_files(const std::filesystem::
     log->damage_ = "it ends inside its snapshot, or the entries written with that";
   if (const Result<> opened = log->open_archive(dir, archive); !opened)
     return tl::unexpected(opened.error());
-  if (!log->damage_.empty()) log->state_.readable = false;
+  if (!log->damage_.empty()) {
+    log->state_.readable = false;
+    log->state_.enlisted = {};
+  }
   log->file_.resize(log->end_.offset);
   log->file_.trim();
   return log;
@@ -181,8 +184,8 @@ void StoredLog::apply(const Record& record, uint64_t size) {
     for (const uint64_t offset : record.piece_offsets) entries_.push_back(offset);
   }
   const Index last(base.value + entries_.size());
-  state_ = {record.term, record.readable, std::clamp(record.commit, base, last), last,
-            base,        record.torn};
+  state_ = {record.term, record.readable, std::clamp(record.commit, base, last), last, base,
+            record.torn, record.enlisted};
   end_.offset += size;
 }
 

@@ -83,8 +83,9 @@ Result<bool> retire(const Descriptor& left, DurableLog& held) {
   const log_format::Place end = held.stored().end();
   if (::ftruncate(left.get(), end.offset) != 0) return fail_errno("write the old log");
   const Write last{state.term, false, state.commit, state.last.next()};
+  const bool counts = state.readable || held.stored().has_only_enlisted();
   return write_durably(left, "the old log", end.offset,
-                       state.readable ? log_format::make_record(end, last).bytes : "")
+                       counts ? log_format::make_record(end, last).bytes : "")
       .map([] { return true; });
 }
 

@@ -17,6 +17,14 @@ def host(node):
     return f"{NETWORK}.{node}"
 
 
+def record_around(log, offset):
+    record = range(36)  # the file's header
+    while offset not in record:
+        start = record.stop
+        record = range(start, start + 16 + int.from_bytes(log[start:start + 4], "little"))
+    return record
+
+
 class Job:
     """Node n is at host(n), with the directory PREFIXn. All jobs have one key, and need no name
     unless PSET_ALLOW_UNNAMED is given as 0."""
@@ -88,9 +96,8 @@ class Job:
     def spoil_log(self, node, word, spoil):
         """Makes the last record with `word` the log's last, and passes its rest through `spoil`."""
         log = self.dir(node) / "log"
-        data, end = log.read_bytes(), 36
-        while end <= (at := data.rindex(word)):
-            end += 16 + int.from_bytes(data[end:end + 4], "little")
+        data = log.read_bytes()
+        end = record_around(data, at := data.rindex(word)).stop
         log.write_bytes((data[:at] + spoil(data[at:end])).ljust(len(data), b"\xa5"))
 
     def messages(self, node):

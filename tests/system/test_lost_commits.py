@@ -5,7 +5,7 @@ import shutil
 
 import pset
 import pytest
-from by_hand import Job
+from by_hand import Job, record_around
 from harness import PATIENCE_S, eventually
 
 
@@ -102,3 +102,17 @@ def test_the_job_waits_if_the_last_record_has_rotted_on_half_of_the_disks(job):
         job.start(node)
     assert all((job.dir(node) / "log.damaged.1").exists() for node in (1, 2))
     eventually(lambda: "too many logs are lost" in job.pset(3, "status").stdout)
+
+
+def test_a_crash_while_only_the_founder_has_the_first_entry_loses_no_log(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+    eventually(lambda: all(b"coupled" in (job.dir(node) / "log").read_bytes()
+                           for node in job.nodes))
+    job.kill(1, 2, 3)
+    for node in job.nodes:
+        data = (log := job.dir(node) / "log").read_bytes()
+        first = record_around(data, data.index(b"coupled"))
+        log.write_bytes(data[:first.stop if node == 1 else first.start].ljust(len(data), b"\xa5"))
+    for node in job.nodes:
+        job.start(node)
+    assert create(job, "ice") == 1

@@ -8,8 +8,6 @@ from harness import BIN, PATIENCE_S
 SCRIPTS = BIN.parent / "test/test_sim"
 # For each, its cause and a part of its failure.
 FAULTS = {
-    "ACrashDuringInit": ("no disk records a census, so theirs pass for emptied ones",
-                         "status.job == JobId"),
     "AJoinerThatDies": ("its seat counts from when it is logged, and the dead node's still does",
                         "of: stage.daemon.*in_touch"),
     "ATotalRestartUnder": ("each wave needs every seat", "eventually.*good_standing"),

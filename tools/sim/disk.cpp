@@ -84,6 +84,7 @@ void Disk::replay(const Write& record) {
   entries_.resize(record.first.value - base.value - 1);
   entries_.insert(entries_.end(), record.entries.begin(), record.entries.end());
   state_ = {record.term, record.readable, record.commit, Index(base.value + entries_.size()), base};
+  state_.enlisted = record.enlisted;
 }
 
 }  // namespace pset::sim

@@ -50,6 +50,7 @@ class MemoryDisk : public LogReader {
       entries_.resize(write->first.value - 1);
       entries_.insert(entries_.end(), write->entries.begin(), write->entries.end());
       state_ = {write->term, write->readable, write->commit, Index(entries_.size())};
+      state_.enlisted = write->enlisted;
       log.write_finished();
     }
   }

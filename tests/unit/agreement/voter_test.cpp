@@ -158,5 +158,27 @@ TEST_F(VoterTest, ASeatThatWasOverwrittenDoesNotVoteForItsNextHolder) {
   EXPECT_EQ(tally.with_ballots(joiner.membership().latest()).alive, seats({3}));
 }
 
+// In the second case a late census has reached a daemon whose disk was emptied after the init.
+TEST(Census, AStoredYesMakesALogReadableOnlyIfTheFirstEntryNamesIt) {
+  for (const bool named : {true, false}) {
+    MemoryDisk disk;
+    Log log = disk.open(1, named ? first_incarnation_of(1) : Incarnation(8));
+    Voter(log, log.genesis().settings).consider(kStart, wave(Census{kJob}));
+    disk.sync(log);
+    Log restarted = disk.open(1, Incarnation(9));
+    restarted.append(genesis(3));
+    EXPECT_EQ(restarted.readable(), named);
+  }
+}
+
+TEST(Census, OneThatWaitsForTheDiskRenewsNoReservation) {
+  MemoryDisk disk;
+  Log log = disk.open(1, Incarnation(8));
+  Voter voter(log, log.genesis().settings);
+  EXPECT_FALSE(voter.consider(kStart, wave(Census{kJob})).settled);
+  EXPECT_TRUE(voter.consider(kStart + Census::kReservation, wave(Census{kJob})).settled);
+  EXPECT_FALSE(voter.reserved_for(kStart + Census::kReservation));
+}
+
 }  // namespace
 }  // namespace pset::test

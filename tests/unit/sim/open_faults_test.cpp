@@ -21,25 +21,6 @@ TEST(OpenFaults, DISABLED_AJoinerThatDiesDoesNotStopABareMajority) {
   EXPECT_TRUE(stage.daemon(0).status().in_touch);
 }
 
-TEST(OpenFaults, DISABLED_ACrashDuringInitLeavesAJobThatRunsOrNone) {
-  Cluster cluster(1, {.nodes = 3}, nullptr);
-  for (Daemon& daemon : cluster.daemons()) daemon.start();
-  ASSERT_TRUE(cluster.begin_init(0, ocean_of(1)));
-  ASSERT_TRUE(cluster.timeline().run_until(
-      [&] { return cluster.daemon(0).disk().state().last > Index(); }, 5s, 5us));
-  for (Daemon& daemon : cluster.daemons()) {
-    daemon.set_disk_full(true);  // or a write that is under way may survive the crash
-    daemon.crash(Daemon::Exit::kKilled);
-    daemon.set_disk_full(false);
-  }
-  for (const Machine machine : {1, 2})
-    ASSERT_EQ(cluster.daemon(machine).disk().state().last, Index());
-  for (Daemon& daemon : cluster.daemons()) daemon.start();
-  cluster.timeline().run_for(10s);
-  const NodeStatus status = cluster.daemon(1).status();
-  EXPECT_TRUE(status.in_touch || status.job == JobId());
-}
-
 TEST(OpenFaults, DISABLED_AnUntetheredProcessThatDiedWithItsDaemonIsOutWithinTenSeconds) {
   Stage stage({.nodes = 3, .settings = {.process_timeout = 15s}, .tethers = false}, ocean_of(3));
   const std::vector<Process*> ranks = stage.attach_ranks(3);

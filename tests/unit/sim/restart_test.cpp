@@ -313,5 +313,40 @@ TEST(Restart, ACommitSurvivesOnAFullDiskAlone) {
   EXPECT_EQ(stage.publish(stage.observer(2), create("ice")).status, PSET_CONFLICT);
 }
 
+TEST(Restart, ACrashDuringInitLeavesAJobThatRunsOrNone) {
+  Cluster cluster(1, {.nodes = 3}, nullptr);
+  for (Daemon& daemon : cluster.daemons()) daemon.start();
+  ASSERT_TRUE(cluster.begin_init(0, ocean_of(1)));
+  ASSERT_TRUE(cluster.timeline().run_until(
+      [&] { return cluster.daemon(0).status().last > Index(); }, 5s, 5us));
+  for (const Machine machine : {1, 2}) cluster.daemon(machine).set_disk_hung(true);
+  ASSERT_TRUE(cluster.timeline().run_until(
+      [&] { return cluster.daemon(0).disk().state().last > Index(); }, 5s, 5us));
+  for (Daemon& daemon : cluster.daemons()) {
+    daemon.set_disk_full(true);  // or a write that is under way may survive the crash
+    daemon.crash(Daemon::Exit::kKilled);
+    daemon.set_disk_full(false);
+    daemon.set_disk_hung(false);
+  }
+  for (const Machine machine : {1, 2})
+    ASSERT_EQ(cluster.daemon(machine).disk().state().last, Index());
+  for (Daemon& daemon : cluster.daemons()) daemon.start();
+  cluster.timeline().run_for(10s);
+  const NodeStatus status = cluster.daemon(1).status();
+  EXPECT_TRUE(status.in_touch || status.job == JobId());
+}
+
+TEST(Init, WaitsForTheDisksOfAMajorityAndNoMore) {
+  Cluster cluster(1, {.nodes = 3}, nullptr);
+  for (const Machine machine : {1, 2}) cluster.daemon(machine).set_disk_hung(true);
+  for (Daemon& daemon : cluster.daemons()) daemon.start();
+  ASSERT_TRUE(cluster.begin_init(0, ocean_of(1)));
+  cluster.timeline().run_for(300ms);
+  EXPECT_EQ(cluster.daemon(0).status().job, JobId());
+  cluster.daemon(1).set_disk_hung(false);
+  cluster.timeline().run_for(300ms);
+  EXPECT_TRUE(cluster.daemon(2).status().in_touch);
+}
+
 }  // namespace
 }  // namespace pset::sim

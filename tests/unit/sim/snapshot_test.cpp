@@ -142,7 +142,10 @@ TEST(Snapshots, AFullDiskThatMissesOneHoldsUpNeitherMeetingsNorOldVersions) {
 TEST(Snapshots, AnEmptiedDiskHasTheViewFirstAndItsVoteOnlyWithTheHistory) {
   Stage stage(compacting(3), two_sets());
   Process& air = *stage.attach_ranks(3)[2];
-  meet_past_a_snapshot(stage, air, "air");
+  // A peer sends no snapshot while it has all entries in memory.
+  for (Daemon& daemon : stage.cluster.daemons()) {
+    while (daemon.disk().state().base < Index(200)) meet_past_a_snapshot(stage, air, "air");
+  }
   stage.run_for(500ms);
   Daemon& emptied = stage.daemon(stage.leaves().at(0));
   stage.kill_daemon(emptied.machine());
