@@ -85,7 +85,12 @@ void Election::heard(Time now, const Wave& wave) {
   const auto* pre_vote = std::get_if<PreVote>(&wave.question);
   const Segment* segment = wave.segment();
   if (pre_vote) note_candidate(now);
-  if (segment && segment->term >= log_.term()) crowd_ = {};
+  if (pre_vote && deaf_.test(wave.origin)) return;
+  if (segment && segment->term >= log_.term()) {
+    crowd_ = {};
+    const auto* beat = std::get_if<Beat>(&wave.question);
+    if (beat && !note_unheard(beat->bulletin.late)) deaf_ = {};
+  }
   if ((segment && segment->term >= log_.term()) ||
       (vote && vote->term >= log_.term() && vote->last >= log_.end())) {
     after_ = wave.origin;
@@ -95,6 +100,7 @@ void Election::heard(Time now, const Wave& wave) {
   } else if (pre_vote && pre_vote->last >= log_.end() && std::holds_alternative<Waiting>(phase_)) {
     wait(now, wave.origin);
   } else if (const auto* shortfall = std::get_if<Shortfall>(&wave.question)) {
+    note_unheard(shortfall->awaited);
     come_forward(now, shortfall->refused);
   } else if (const auto* resignation = std::get_if<Resignation>(&wave.question)) {
     const bool current = resignation->term == log_.term() && after_ == wave.origin;
@@ -106,6 +112,19 @@ void Election::heard(Time now, const Wave& wave) {
 void Election::note_candidate(Time now) {
   if (now >= crowd_.since + timeout()) crowd_ = {now, 0, crowd_.spacing};
   if (++crowd_.candidates == kCrowd) crowd_.spacing = std::min(4 * crowd_.spacing, kWidestSpacing);
+}
+
+// A cut that works one way lets a minority's candidates be heard, one after another for ever.
+bool Election::note_unheard(const Bitmap& unheard) {
+  const Membership& membership = log_.membership();
+  const auto self = membership.self();
+  const bool is_unheard = self && unheard.test(*self);
+  if (!is_unheard && deaf_.empty()) return false;
+  const Bitmap side = membership.audience() - membership.latest().absent() - unheard;
+  const bool is_deaf = is_unheard && !is_majority(side, membership.audience());
+  deaf_ = deaf_ - side;
+  if (is_deaf) deaf_.merge(side);
+  return is_deaf;
 }
 
 // A restart needs the very best log, and its turn in the whole roster may be many seconds away.
@@ -167,11 +186,12 @@ std::vector<NodeId> Election::heirs(NodeId coordinator, const Bitmap& late) cons
 
 uint32_t Election::rank(NodeId self, NodeId after, const Bitmap& late, uint32_t most) const {
   const Membership& membership = log_.membership();
+  const Bitmap& skipped = passed_over(late);
   uint32_t ahead = 0;
   for (NodeId other; other.value < membership.latest().seats() && ahead < most;
        other = other.next()) {
     if (distance(after, other) < distance(after, self) && membership.audience().test(other) &&
-        !late.test(other))
+        !skipped.test(other))
       ++ahead;
   }
   return ahead;

@@ -35,7 +35,11 @@ class Election {
   // nobody.
   void suspect(Time now, NodeId coordinator);
   [[nodiscard]] bool is_standing() const { return !std::holds_alternative<Waiting>(phase_); }
-  // `late` daemons are passed over in the order.
+  // Who is unlikely to answer: the `late`, unless it is a minority that calls this daemon so.
+  [[nodiscard]] const Bitmap& passed_over(const Bitmap& late) const {
+    return deaf_.empty() ? late : deaf_;
+  }
+  // Those are passed over in the order.
   void tick(Time now, const Bitmap& late, Questions& questions);
   // Takes the tally so far of one of this daemon's waves. True if it is elected.
   [[nodiscard]] bool count(Time now, Duration wall_time, const Wave& wave, const Tally& tally,
@@ -78,6 +82,8 @@ class Election {
   void wait(Time now, NodeId after);
   void come_forward(Time now, const Bitmap& refused);
   void note_candidate(Time now);
+  // The origin of a wave has had no answer from these. True if its side is deaf.
+  bool note_unheard(const Bitmap& unheard);
   void draw_patience(Time now);
   void call_vote(Time now, Term term, const Wave& pre_vote, Questions& questions);
   void ask_early(Time now, PreVoting& pre_voting, Questions& questions);
@@ -92,6 +98,9 @@ class Election {
   const Patience& patience_;
   std::variant<Waiting, PreVoting, Voting> phase_;
   NodeId after_;
+  // Sides without a majority whose waves come here, but which have not heard this daemon. It gives
+  // way to none of their candidates.
+  Bitmap deaf_;
   AssentGate gate_;
   // Its last pre-vote has failed, but the tree may still be finding voters. Their yeses count until
   // a coordinator or a vote is heard.

@@ -78,8 +78,10 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
     return extensions_.receive(clock_.real(), from, *extension);
   if (const auto* echo = std::get_if<Echo>(&message.body)) return checkup_.receive(now, *echo);
   if (const auto* up = std::get_if<Up>(&message.body)) tree_.note_stuck(now, from, up->stuck);
-  // A relay that hears no waves may still be a witness, and must be replaced all the same.
-  if (!std::holds_alternative<Ping>(message.body) &&
+  // A relay that hears no waves may still be a witness or a candidate, and must be replaced all the
+  // same.
+  if (!std::holds_alternative<Ping>(message.body) && !std::holds_alternative<Down>(message.body) &&
+      !std::holds_alternative<Pull>(message.body) &&
       !std::holds_alternative<Testimonies>(message.body))
     tree_.heard(from);
   lookout_.heard(now, from);
@@ -213,7 +215,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
     }
     note_count(now, {.turnout = bulletin_.turnout, .voteless = bulletin_.voteless});
     // If another daemon ever sends a wave, this coordinator has probably failed.
-    Bitmap doubtful = bulletin_.late;
+    Bitmap doubtful = election_.passed_over(bulletin_.late);
     doubtful.set(wave.origin);
     tree_.avoid(std::move(doubtful));
   }

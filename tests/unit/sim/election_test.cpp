@@ -1,4 +1,5 @@
 // Elections that need particular daemons, and recoveries that need a particular log.
+#include "base/hash.hpp"
 #include "stage.hpp"
 
 namespace pset::sim {
@@ -272,6 +273,34 @@ TEST(Recover, DoesNotWaitForOneHungDisk) {
   stage.run_for(2s);
   stage.daemon(1).set_disk_hung(true);
   EXPECT_TRUE(recover(stage, 2));
+}
+
+// All but a bare majority can send but not receive, the coordinator among them.
+bool elects_beside_the_deaf(uint32_t nodes, uint32_t trial, bool hear_each_other, Duration limit) {
+  Stage stage({.nodes = nodes}, ocean_of(1));
+  stage.run_for(6s + trial * 13ms);
+  Machines deaf = stage.cluster.all_but({stage.coordinator()});
+  std::ranges::sort(deaf, {}, [&](Machine machine) { return hash_number(machine, trial); });
+  deaf.resize(nodes - majority_of(nodes) - 1);
+  deaf.push_back(stage.coordinator());
+  const Machines majority = stage.cluster.all_but(deaf);
+  stage.cluster.cut(hear_each_other ? majority : stage.cluster.all_but({}), deaf, false);
+  const auto has_won = [&](Machine one) { return stage.daemon(one).status().elections_won > 0; };
+  return stage.eventually([&] { return std::ranges::any_of(majority, has_won); }, limit);
+}
+
+TEST(Elections, DeafCandidatesDoNotHoldUpABareMajority) {
+  for (const uint32_t nodes : {20, 60, 200}) {
+    for (uint32_t trial = 0; trial < 8; ++trial) {
+      EXPECT_TRUE(elects_beside_the_deaf(nodes, trial, true, 1100ms)) << nodes << " " << trial;
+      EXPECT_TRUE(elects_beside_the_deaf(nodes, trial, false, 4s)) << nodes << " " << trial;
+    }
+  }
+}
+
+TEST(OpenFaults, DISABLED_NodesThatHearNobodyDoNotHoldUpABareMajority) {
+  for (uint32_t trial = 0; trial < 8; ++trial)
+    ASSERT_TRUE(elects_beside_the_deaf(200, trial, false, 1100ms));
 }
 
 }  // namespace
