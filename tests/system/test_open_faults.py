@@ -8,6 +8,10 @@ from harness import BIN, PATIENCE_S
 SCRIPTS = BIN.parent / "test/test_sim"
 # For each, its cause and a part of its failure.
 FAULTS = {
+    "NodesThatHearNobody": ("each puts off the others until it has failed once",
+                            "elects_beside_the_deaf"),
+    "LogsThatAreAllLost": ("a log is refilled only from a peer's disk", "of: stage.*voteless"),
+    "ABusyCoordinator": ("its own work could explain its slow echoes", "has_successor"),
     "AJoinerThatDies": ("its seat counts from when it is logged, and the dead node's still does",
                         "of: stage.daemon.*in_touch"),
     "ATotalRestartUnder": ("each wave needs every seat", "eventually.*good_standing"),
@@ -41,6 +45,11 @@ def test_open_fault(name):
                    match=r"Expected: \(estimate")
 def test_a_clocks_lead_is_told_from_late_beats():
     check(SCRIPTS.with_name("test_node"), "AClocksLead")
+
+
+@pytest.mark.xfail(reason="a repair is planned and applied in one step", match="busy_ms")
+def test_a_huge_repair_leaves_time_for_beats():
+    check(SCRIPTS.with_name("test_planning"), "AHugeRepair")
 
 
 def play_hiccups(seed):

@@ -175,3 +175,15 @@ def test_a_node_has_no_vote_until_a_sound_copy_of_its_damaged_block_is_back(make
     assert status["job"] == job and "is damaged" in json.dumps(status)
     cluster.spawn_daemon(2)
     eventually(lambda: cluster.status(0)["good_standing"])
+
+
+@pytest.mark.xfail(reason="a vote needs the whole history", match="waits for a peer's copy")
+def test_a_job_goes_on_though_no_node_has_a_sound_copy_of_an_old_block(aged):
+    cluster = aged.cluster
+    for node in range(3):
+        cluster.kill_daemon(node)
+    for node in range(3):
+        damage_archive(cluster, node, 100)
+        cluster.restart_daemon(node)
+    assert any(cluster.pset("publish", "create", name, "none", node=0).returncode == 0
+               for name in ("ice", "land", "river")), json.dumps(cluster.status(0))

@@ -1,3 +1,4 @@
+#include <ctime>
 #include <numeric>
 #include <random>
 
@@ -212,6 +213,22 @@ TEST(Repair, LogsAFewBytesForOneRankOfALongShuffledUnion) {
   job.kill({shuffled[777]});
   EXPECT_EQ(job.view().find("both")->members.rank_of(ProcessId(40001)), 777);
   EXPECT_LT(job.log.back().size(), 256);
+}
+
+// The coordinator sends no beat meanwhile. The limit is the shortest election timeout.
+TEST(OpenFaults, DISABLED_AHugeRepairLeavesTimeForBeats) {
+  Job job(R"(set = [{name = "all", ranks = "0-39999"}])", 44000);
+  Ids shuffled(40000);
+  std::iota(shuffled.begin(), shuffled.end(), 1);
+  for (uint32_t set = 0; set < 200; ++set) {
+    std::ranges::shuffle(shuffled, std::mt19937(set));
+    ASSERT_THAT(job.publish({create(fmt::format("odd{}", set), shuffled)}), IsOk());
+  }
+  for (uint32_t id = 1; id <= 40000; id += 10) job.planner->evict({ProcessId(id), Cause::kCrashed});
+  const std::clock_t began = std::clock();
+  job.step();
+  const std::clock_t busy_ms = (std::clock() - began) / (CLOCKS_PER_SEC / 1000);
+  EXPECT_LT(busy_ms, 80);
 }
 
 }  // namespace

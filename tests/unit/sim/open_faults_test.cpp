@@ -68,5 +68,30 @@ TEST(OpenFaults, DISABLED_ATotalRestartUnderHeavyLossEndsInTime) {
   EXPECT_TRUE(stage.eventually([&] { return stage.daemon(0).status().good_standing; }));
 }
 
+TEST(OpenFaults, DISABLED_LogsThatAreAllLostUnderRunningDaemonsStopNoJob) {
+  Stage stage(3);
+  Process& tool = stage.observer(0);
+  for (int more_than_in_memory = 0; more_than_in_memory < 100; ++more_than_in_memory)
+    ASSERT_EQ(stage.publish(tool, create(fmt::format("ice{}", more_than_in_memory))).status,
+              PSET_OK);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.delete_log();
+  stage.run_for(10s);
+  EXPECT_FALSE(stage.daemon(0).node().voteless());
+}
+
+TEST(OpenFaults, DISABLED_ABusyCoordinatorThatLosesMessagesHandsOver) {
+  Stage stage(12);
+  const Machine first = stage.coordinator();
+  Process& tool = stage.observer(first);
+  bool has_successor = false;
+  for (int turn = 0; turn < 1600 && !has_successor; ++turn) {
+    if (turn == 400) stage.cluster.network().set_loss(first, 0.2);
+    stage.start(tool, create(fmt::format("ice{:040}", turn)));
+    stage.run_for(5ms);
+    has_successor = stage.cluster.coordinator().value_or(first) != first;
+  }
+  EXPECT_TRUE(has_successor);
+}
+
 }  // namespace
 }  // namespace pset::sim
