@@ -12,3 +12,5 @@
   share the sector. And a second bad block was left to the scrub; a mend now checks them all.
 - **Test.** The last two of `test_snapshots.py`, seen to fail without the fix, and the patches in `compaction_test.cpp`.
 - **Cost.** The base has one more field. A job with no sound copy of some block still stops.
+- **Open.** `test_a_job_goes_on_though_no_node_has_a_sound_copy_of_an_old_block` shows that. A vote with a hole is not enough: an emptied disk or a joiner could never fetch the archive, and a sleeper's
+  reads would wait for ever. The job would have to agree to give that history up, and every reader would need an answer for it. That was not built.

@@ -9,5 +9,4 @@
 - **What no rule can do.** A lost skip by a fast clock leaves no trace, so the next one can be lower. It is another number all the same.
 - **Cost.** None.
 - **Test.** `View.SkipsBySlowClocks…`, seen to fail without the fix.
-- **Open.** Clocks are read in whole seconds, so two skips whose coordinators' clocks show the same second still coincide. Microseconds were tried and undone:
-  the drill and the independent check find a skip by its multiple of a million, and must first learn another way.
+- **Later.** [Two skips in one second](skips-in-one-second.md) still coincided.

@@ -17,7 +17,7 @@ Another model checked the later arguments as their files give them, at c3dcc6e.
 
 | Fault | Verdict | Why |
 | --- | --- | --- |
-| [A crash of all daemons during `pset init`](crash-during-init.md) | Holds only for today's records | Those disks equal a running job's after two were emptied. A synced yes to the census would tell them apart, so it is a known issue |
+| [A crash of all daemons during `pset init`](crash-during-init.md) | Holds only for today's records | Those disks equal a running job's after two were emptied. A synced yes to the census now tells them apart |
 | [`pset wait` gives an earlier run's status](limits-of-a-daemons-folder.md) | Holds | Only in [a narrower case](../which-run.md): nobody has collected that status, and the next run has begun nowhere |
 | [A firewall comes up while the daemons behind it are down](witnesses-spent-by-a-restart.md) | Holds, while ranks get grace without a majority | Their connections have closed and their ports refuse, as at a real end |
 | [A tool with MPI in an emptied environment](tool-passes-for-a-world-of-size-1.md) | Holds | Only what the wrapper does later tells it from the model, and by then the model would have written its files |

@@ -41,5 +41,9 @@ TEST(VersionSkip, AnyClockGivesAMultipleOfAMillionThatADoubleHolds) {
   }
 }
 
+TEST(OpenFaults, DISABLED_AClockThatIsSetBackRepeatsNoSkip) {
+  EXPECT_NE(skip_at(1h + 100ms, 2), skip_at(1h, 2));
+}
+
 }  // namespace
 }  // namespace pset::test
