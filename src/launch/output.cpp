@@ -219,7 +219,9 @@ bool Output::take_in(Channel& channel) {
     channel.waited = std::min(channel.waited, Duration());
   }
   channel.buffered += bytes;
-  if (channel.stream != &own_errors_) bytes_read_ += count;
+  if (channel.stream == &own_errors_) return true;
+  bytes_read_ += count;
+  has_open_line_ = true;  // anything may pile up behind these bytes while we write them
   return true;
 }
 

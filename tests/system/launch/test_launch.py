@@ -80,7 +80,7 @@ def test_a_killed_ranks_lines_wait_for_a_slow_reader_before_its_successors(make_
     time.sleep(1)  # for all buffers to fill
     cluster.json("restart")
     eventually((cluster.folder / "over").exists)
-    assert job.stdout.read().splitlines()[-1].endswith("new")
+    assert job.stdout.read().splitlines()[-1] == "new"
 
 
 def test_lines_that_wait_for_the_reader_keep_their_label_when_a_slots_rank_changes(make_cluster):

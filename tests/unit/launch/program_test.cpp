@@ -25,7 +25,7 @@ TEST(RankProgram, AnExitCountsFromItsCallThoughTheLauncherHearsOfItLate) {
   const Time before = current_time();
   send_report(report_address(&setting[setting.rfind(':') + 1]), {Report::Kind::kExits});
   const Time after = current_time();
-  const Report report = reports.take().at(0).second;
+  const Report report = reports.take().at(0).report;
   const Time sent = std::chrono::time_point_cast<Duration>(report.sent);
   EXPECT_TRUE(sent >= before && sent <= after);
   EXPECT_EQ(time_of_exit(report, sent + 200ms), sent);
