@@ -13,7 +13,6 @@
 #include <set>
 
 #include "base/duration.hpp"
-#include "base/lists.hpp"
 #include "launch/connection.hpp"
 #include "wire/stream.hpp"
 
@@ -146,8 +145,11 @@ Descriptor Output::add_channel(std::array<int, 2> ends, int target, const std::s
 bool Output::update(std::vector<Channel>& channels) {
   std::erase_if(channels, [](const Channel& channel) { return !channel.source; });
   const std::lock_guard lock(mutex_);
-  move_onto(channels, added_);
-  added_.clear();
+  for (Channel& added : std::exchange(added_, {})) {
+    for (Channel& older : channels)
+      older.has_successor = older.has_successor || older.stream == added.stream;
+    channels.push_back(std::move(added));
+  }
   return !channels.empty();
 }
 
@@ -197,7 +199,8 @@ void Output::run() {
           readable ? !take_in(channel) || (finishing && ++channel.last_reads == kReadsToEmpty)
                    : finishing;
       if (ended) channel.source = {};
-      if (ended && channel.is_in_a_line() && !finishing_) channel.buffered += '\n';
+      if (ended && channel.is_in_a_line() && (!finishing_ || channel.has_successor))
+        channel.buffered += '\n';
       const bool overdue = channel.waited >= kLongestDelay;
       const bool whole = ended || overdue || channel.buffered.size() >= kLongestLineBytes;
       pass_on(channel, whole ? channel.buffered.size() : channel.buffered.rfind('\n') + 1);

@@ -69,7 +69,8 @@ class Output {
     Duration waited{};                   // for more of it
     bool in_line = false;                // some of that line has been written
     int last_reads = 0;                  // since finish()
-    int rounds_behind = 0;               // an earlier channel of its stream
+    bool has_successor = false;
+    int rounds_behind = 0;  // an earlier channel of its stream
 
     [[nodiscard]] bool is_in_a_line() const {
       return buffered.empty() ? in_line : buffered.back() != '\n';
