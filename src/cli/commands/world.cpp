@@ -105,6 +105,7 @@ std::optional<AfterCommit> PlannedMove::await_checkpoint(const std::filesystem::
   Observer observer(daemon);
   std::ignore = observer.latest();  // or an old commit could pass for the next
   bool told = false;
+  bool is_disk_behind = false;
   const admin::Status first = must(admin::call(daemon.dir, admin::GetStatus{}));
   std::optional<MemoryCheckpoint> seen = first.in_memory;
   const Time deadline = began_ + timeout_;
@@ -112,9 +113,12 @@ std::optional<AfterCommit> PlannedMove::await_checkpoint(const std::filesystem::
     const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{}));
     const SetName& world = last_world(status);
     // A writer in the background may commit a step on disk that the memory has long passed.
-    if (status.on_disk && status.on_disk->index > first.applied &&
-        status.on_disk->value >= number_of(seen))
-      return AfterCommit{world};
+    if (status.on_disk && status.on_disk->index > first.applied) {
+      if (status.on_disk->value >= number_of(seen)) return AfterCommit{world};
+      if (!std::exchange(is_disk_behind, true))
+        progress(
+            "the checkpoint on disk is behind the one in memory, so this move waits for another");
+    }
     const std::optional<MemoryCheckpoint> last = std::exchange(seen, status.in_memory);
     if (number_of(seen) && seen->follows(last)) {
       // A commit with a `why` fits no next world.
@@ -129,8 +133,9 @@ std::optional<AfterCommit> PlannedMove::await_checkpoint(const std::filesystem::
     if (!sent && sent.error().status != PSET_SUPERSEDED) throw Failure(sent.error());
     warned = world;
   }
-  throw Failure(PSET_TIMED_OUT, "no checkpoint was committed{} within {}; nothing changed",
-                told ? " on disk" : "", format_duration(timeout_));
+  throw Failure(PSET_TIMED_OUT, "no {}checkpoint was committed{} within {}; nothing changed",
+                is_disk_behind ? "current " : "", told ? " on disk" : "",
+                format_duration(timeout_));
 }
 
 void add_world(Commands& commands) {

@@ -355,6 +355,7 @@ def test_a_planned_move_does_not_act_on_a_disk_that_is_behind_the_memory(start_j
     drain = start_drain(job, "1-2")
     job.await_log("SIGUSR1")
     job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8")
+    assert "is behind the one in memory" in drain.stderr.readline()
     job.commit(11)
     assert "waits for one on disk" in drain.stderr.readline()
 
