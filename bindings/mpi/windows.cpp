@@ -69,6 +69,7 @@ std::mutex mutex;
 auto& windows = lasting<std::unordered_map<void*, std::shared_ptr<Window>>>();  // and by channel
 auto& transfers = lasting<std::unordered_set<Transfer*>>();
 Operations real;
+std::atomic<int> finishing = 0;  // transfers, each of which may begin another
 std::atomic<bool> has_channels = false;
 thread_local std::shared_ptr<Window> being_made;
 thread_local bool lacks_segment = false;
@@ -85,11 +86,14 @@ bool claim(Transfer* transfer) {
 void finish(void* transport, void* endpoint, void* local, void* local_key, void* context,
             void* /*data*/, int status) {
   auto* const transfer = static_cast<Transfer*>(context);
-  if (!claim(transfer)) return;
-  transfer->complete(transport, endpoint, local, local_key, transfer->context, transfer->data,
-                     status);
-  --transfer->window->open_transfers;
-  delete transfer;
+  ++finishing;
+  if (claim(transfer)) {
+    transfer->complete(transport, endpoint, local, local_key, transfer->context, transfer->data,
+                       status);
+    --transfer->window->open_transfers;
+    delete transfer;
+  }
+  --finishing;
 }
 
 template <auto kOperation, bool kGets, typename... Middle>
@@ -128,13 +132,14 @@ Transfer* claim_cut_transfer() {
   const std::scoped_lock lock(mutex);
   const auto found = std::ranges::find_if(transfers, [](const Transfer* transfer) {
     return transfer->is_unsent ||
-           (transfer->window->has_met_death() && is_closed_for_good(transfer->endpoint));
+           (transfer->window->generation->is_revoked() && is_closed_for_good(transfer->endpoint));
   });
   return found == transfers.end() ? nullptr : transfers.extract(found).value();
 }
 
 // Their memory stays, since Open MPI still refers to it.
 int end_cut_transfers() {
+  ++finishing;
   while (const Transfer* const cut = claim_cut_transfer()) {
     cut->window->is_damaged = true;
     // Open MPI ignores the status of what it reads for itself, and 0 is a valid index and a free
@@ -144,6 +149,7 @@ int end_cut_transfers() {
                   MPIX_ERR_PROC_FAILED);
     --cut->window->open_transfers;
   }
+  --finishing;
   return 0;
 }
 
@@ -202,6 +208,13 @@ void forget(void* key) {
 }
 
 }  // namespace
+
+bool is_any_window_transfer_open() {
+  const std::scoped_lock lock(mutex);
+  return finishing > 0 || std::ranges::any_of(transfers, [](const Transfer* transfer) {
+           return transfer->window->generation->is_revoked();
+         });
+}
 
 void prepare_for_windows() {
   call_while_waiting([] {

@@ -7,6 +7,9 @@ namespace pset::mpi {
 // Once, after MPI_Init.
 void prepare_for_windows();
 
+// Some transfer that this rank began on a revoked communicator's window may yet write to memory.
+bool is_any_window_transfer_open();
+
 // Polls. If this thread is in a call on a window that may be waiting for a dead rank, it then
 // throws, and that call fails.
 int poll_or_leave_window(int (*poll)());

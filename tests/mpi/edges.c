@@ -375,6 +375,22 @@ static void transfers_beside_a_death(const char* call) {
   rebuild();
 }
 
+/* The two ranks exchange no message in a rebuild, which would queue behind the transfer. */
+static void transfer_across_a_rebuild(void) {
+  const int origin = 3;
+  const int target = 4;
+  static const int last = 9;
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Win_create(cells, sizeof cells, sizeof *cells, MPI_INFO_NULL, comms[0], &window);
+  MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+  for (int put = 0; rank == origin && put < 1000; ++put)
+    MPI_Put(cells, CELLS - 1, MPI_INT, target, 1, CELLS - 1, MPI_INT, window);
+  if (rank == origin) MPI_Put(&last, 1, MPI_INT, target, 0, 1, MPI_INT, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  rebuild();
+  expect(rank != target || cells[0] == last, "a transfer has outlasted the rebuild");
+}
+
 static void* revoke_soon(void* nothing) {
   usleep(random() % 30000);
   MPIX_Comm_revoke(comms[0]);
@@ -428,6 +444,7 @@ int main(int argc, char** argv) {
   if (strncmp(play, "epoch_", 6) == 0 && pset_set_version(whole) == 1) epoch_of_the_dead(play + 6);
   if (strncmp(play, "death_in_", 9) == 0 && pset_set_version(whole) == 1)
     transfers_beside_a_death(play + 9);
+  if (strcmp(play, "open_transfer") == 0) transfer_across_a_rebuild();
   if (strcmp(play, "window") == 0) windows_amid_versions();
   if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
   pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);

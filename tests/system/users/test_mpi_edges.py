@@ -132,6 +132,10 @@ def test_a_rank_survives_the_death_of_one_to_which_its_window_owes_a_reply():
         job.await_lines("^rank [2-5]: .* in coupled@[2-9]$", 4, unless="WRONG|Signal:|makes way")
 
 
+def test_no_transfer_to_a_window_outlasts_a_rebuild():
+    play("open_transfer", slots=1)
+
+
 @pytest.mark.parametrize("call", ["rget", "rget_of_the_dead", "rget_accumulate"])
 def test_a_read_of_a_window_fails_at_a_death_unless_it_has_its_data(call):
     play(f"death_in_{call}", slots=2)
