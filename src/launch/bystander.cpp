@@ -34,7 +34,7 @@ Bystander::Bystander() {
 
 std::map<int, Time> Bystander::take(Time now) {
   if (shell_ && !shell_->connection().is_open()) shell_.reset();
-  if (shell_ && !open_.empty()) shell_->connection().exchange();
+  if (shell_) shell_->connection().exchange();
   for (size_t size = 0; shell_ && (size = shell_->connection().unread().find('\n') + 1) > 0;) {
     const std::string line = shell_->connection().take_bytes(size);
     const auto signal = static_cast<int>(std::strtol(line.c_str(), nullptr, 10));

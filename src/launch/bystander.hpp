@@ -26,7 +26,9 @@ class Bystander {
   [[nodiscard]] bool is_idle() const { return open_.empty(); }
   // Such signals, each with the time at which it went to all, or else Time().
   [[nodiscard]] std::map<int, Time> take(Time now);
+  // Call take() whenever it has news, which count from then.
   void watch(Poller& poller);
+  [[nodiscard]] int descriptor() const { return shell_ ? shell_->connection().descriptor() : -1; }
 
  private:
   std::unique_ptr<Helper> shell_;

@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -25,23 +26,40 @@ def below(pid):
         yield from (child, *below(child))
 
 
+class Listener:
+    def __init__(self, cluster):
+        self.output = cluster.folder / "output"
+        with self.output.open("w") as file:
+            self.task = cluster.start_rank(
+                0, 0, [BIN / "pset", "task", "--", sys.executable, "-c", LISTENER], stdout=file)
+        self.lines(1)
+        self.task.send_signal(signal.SIGURG)
+        self.lines(2)
+
+    def lines(self, count):
+        eventually(lambda: len(self.output.read_text().split()) >= count)
+        return self.output.read_text().split()
+
+    def signal_all_below(self, sent):
+        for pid in list(below(self.task.pid)):
+            os.kill(pid, sent)
+        self.lines(3)
+
+
 @pytest.mark.parametrize("sent", [signal.SIGTERM, signal.SIGUSR1], ids=lambda sent: sent.name)
 def test_a_signal_to_every_process_reaches_a_tasks_program_once(cluster, sent):
-    output = cluster.folder / "output"
-    with output.open("w") as file:
-        task = cluster.start_rank(
-            0, 0, [BIN / "pset", "task", "--", sys.executable, "-c", LISTENER], stdout=file)
+    listener = Listener(cluster)
+    listener.task.send_signal(signal.SIGSTOP)  # so that two copies can't merge
+    listener.task.send_signal(sent)
+    listener.signal_all_below(sent)
+    listener.task.send_signal(signal.SIGURG)  # no second copy would be passed on later than this
+    listener.task.send_signal(signal.SIGCONT)
+    assert listener.lines(4)[2:] == [sent.name, "SIGURG"]
 
-    def await_lines(count):
-        eventually(lambda: len(output.read_text().split()) >= count)
 
-    await_lines(1)
-    task.send_signal(signal.SIGURG)
-    await_lines(2)
-    for pid in list(below(task.pid)):
-        os.kill(pid, sent)
-    await_lines(3)
-    task.send_signal(sent)
-    task.send_signal(signal.SIGURG)  # its number is greater, so it comes after any second copy
-    await_lines(4)
-    assert output.read_text().split() == ["ready", "SIGURG", sent.name, "SIGURG"]
+def test_an_earlier_signal_to_a_tasks_processes_swallows_no_later_one(cluster):
+    listener = Listener(cluster)
+    listener.signal_all_below(signal.SIGTERM)
+    time.sleep(2)  # beyond the time in which two count as one
+    listener.task.terminate()
+    assert listener.lines(4)[2:] == ["SIGTERM", "SIGTERM"]

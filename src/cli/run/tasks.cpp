@@ -383,6 +383,7 @@ int Tasks::pause(Duration limit) {
     descriptors.push_back(link.descriptor());
     must_look = must_look || !link.is_current() || !link.notice().in_touch;
   }
+  if (bystander_) descriptors.push_back(bystander_->descriptor());
   must_look = must_look || (bystander_ && !bystander_->is_idle());
   const int warning =
       children_.pause(must_look ? std::min(limit, kLookInterval) : limit, descriptors);
