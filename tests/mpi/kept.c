@@ -131,7 +131,10 @@ static int run(unsigned step_ms) {
     const int64_t kept = pset_mpi_kept(mpi);
     run_world(pset_set_version(met.set), kept == PSET_NO_VALUE ? 0 : kept, step_ms);
     if (access("reopen", F_OK) == 0 && !reopened++) {
-      pset_meet(me, met.set, PSET_NO_VALUE, PSET_FOREVER, NULL);
+      if (rank == 0) {
+        usleep(500000); /* the others go ahead */
+        require(pset_check(me, met.set) != PSET_STATE_CHANGED, "a faster rank ended the world");
+      }
       pset_mpi_close(mpi);
       require(open_handle() == PSET_OK, "no second handle");
       continue;
