@@ -7,3 +7,4 @@
   Adding up the yeses of several votes or rounds would change the quorum rule, and was not tried.
 - **Tests.** `RestartUnderLoss.…`, seen to fail without the fix. `OpenFaults.DISABLED_ATotalRestartUnderHeavyLoss…` shows the rest.
 - **Cost.** If a seat fails right after such an election, the coordinator steps down after 4 s, and `pset recover` waits for that.
+- **On real daemons,** 60 on three busy cores, three such restarts took 7.6, 8.7 and 9.7 s. So the delay is not the simulator's alone.

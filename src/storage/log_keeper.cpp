@@ -1,5 +1,7 @@
 #include "storage/log_keeper.hpp"
 
+#include <sys/stat.h>
+
 namespace pset {
 namespace {
 
@@ -9,6 +11,13 @@ constexpr unsigned kRefusalsOfABadSector = 20;
 bool is_same_log(const StoredLog* known, const StoredLog& found) {
   const Index last = known != nullptr ? known->state().last : Index();
   return found.state().last == last && (last == Index() || found.end().salt == known->end().salt);
+}
+
+std::optional<std::chrono::nanoseconds> last_change_of(const StoredLog& log) {
+  struct stat facts {};
+  if (::fstat(log.file().descriptor().get(), &facts) != 0) return std::nullopt;
+  return std::chrono::seconds(facts.st_mtim.tv_sec) +
+         std::chrono::nanoseconds(facts.st_mtim.tv_nsec);
 }
 
 std::string describe_retirement(const Result<bool>& retired) {
@@ -230,6 +239,7 @@ Result<> LogKeeper::reopen() {
         if (!is_same_log(unopened_.get(), log->stored()))
           return lose("it was replaced", Loss::kChanged);
         return secure(*log).map([&] {
+          if (!began_at_) began_at_ = last_change_of(log->stored());
           chore_.opened = std::move(log);
           check_archive(chore_.opened->stored());
         });
@@ -278,7 +288,8 @@ Result<std::unique_ptr<StoredLog>> LogKeeper::look() {
   });
 }
 
-// Half a copy looks like an old log. So it must end in room, and two looks must agree.
+// Half a copy looks like an old log. So two looks must agree, and it must end in room, unless it
+// has not changed since before the daemon's start, which would have taken it too.
 Result<> LogKeeper::yield_to(const StoredLog* found, const Recovered& held) {
   if (found != nullptr && succession_.awaits_archive_of(*found)) {
     return fail(PSET_SYSTEM_ERROR,
@@ -286,7 +297,9 @@ Result<> LogKeeper::yield_to(const StoredLog* found, const Recovered& held) {
                 options_.dir.string());
   }
   if (found == nullptr || !succession_.prefers(*found, held)) return {};
-  if (options_.makes_room.value_or(true) && !found->ends_in_room()) {
+  const auto changed_at = last_change_of(*found);
+  const bool is_older = changed_at && changed_at < began_at_;
+  if (options_.makes_room.value_or(true) && !found->ends_in_room() && !is_older) {
     return fail(PSET_SYSTEM_ERROR,
                 "{} now holds what may be part of a log, and the daemon waits for the rest; if it "
                 "is whole, start the daemon again",

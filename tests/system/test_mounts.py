@@ -57,10 +57,22 @@ def test_nothing_is_committed_below_a_bare_mount_point(disk):
         create(job, "land")
 
 
-def test_daemons_that_start_before_their_disk_go_on_with_its_logs(disk):
+def use_up_room(log):
+    """As a long last record does. Returns once the file system's clock has moved on."""
+    data = log.read_bytes()
+    os.truncate(log, by_hand.record_around(data, len(data.rstrip(b"\xa5")) - 1).stop)
+    eventually(lambda: os.utime(log.parent)
+               or log.parent.stat().st_mtime_ns > log.stat().st_mtime_ns)
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_daemons_that_start_before_their_disk_go_on_with_its_logs(disk, has_room):
     job = disk.job.begin()
     create(job, "ice")
     job.kill(*job.nodes)
+    if not has_room:
+        for node in job.nodes:
+            use_up_room(job.dir(node) / "log")
     assert disk.unmount()
     for node in job.nodes:
         job.start(node)
