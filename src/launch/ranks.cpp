@@ -156,7 +156,8 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent, Desc
   if (introduces && !plan_.warn_wrapper && !rank.program.runs() &&
       !rank.program.has_called_init()) {
     // A program that has only just started may have its wrapper's id, by exec.
-    rank.warnings.owe_again(report.kind == Report::Kind::kCallsInit ? sender : 0);
+    const bool has_run = report.kind == Report::Kind::kCallsInit || report.value != 0;
+    rank.warnings.owe_again(has_run ? sender : 0);
   }
   if (introduces || adds) rank.is_over = false;
   if (introduces || report.kind == Report::Kind::kLoadsMpi) has_seen_program_ = true;

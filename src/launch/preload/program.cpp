@@ -65,10 +65,10 @@ bool has_loaded_mpi() {
   return false;
 }
 
-void announce() {
+void announce(bool has_run = false) {
   if (has_greeted) return;
   known_as = ::getpid();
-  tell(Report::Kind::kLinkedToMpi);
+  tell(Report::Kind::kLinkedToMpi, has_run ? 1 : 0);
 }
 
 // Julia and ctypes take MPI_Init from the library's handle, and so pass ours by.
@@ -104,7 +104,8 @@ void note_exit(int status) {
     return;
   }
   announce();
-  ::pthread_atfork(nullptr, nullptr, announce);  // it may detach, and leave MPI_Init to its child
+  // It may detach, and leave MPI_Init to its child.
+  ::pthread_atfork(nullptr, nullptr, [] { announce(); });
 }
 
 // 0 if the library has none of the three known binary interfaces.
@@ -205,7 +206,7 @@ PSET_EXPORTED int PMPI_Abort(uintptr_t group, int code) {
 PSET_EXPORTED int MPI_Initialized(int* started) {
   static auto* const linked = reinterpret_cast<int (*)(int*)>(::dlsym(RTLD_NEXT, __func__));
   const void* caller = __builtin_return_address(0);
-  if (known_as == 0 && std::strstr(library_of(caller), "/mpi4py/") != nullptr) announce();
+  if (known_as == 0 && std::strstr(library_of(caller), "/mpi4py/") != nullptr) announce(true);
   auto* const real = linked != nullptr ? linked : meant_by<int(int*)>(caller, __func__);
   if (real != nullptr) return real(started);
   *started = 0;

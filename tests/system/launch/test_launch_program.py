@@ -244,3 +244,17 @@ def test_a_slow_exit_comes_before_an_abort_during_its_destructors(start, compile
           return MPI_Abort(MPI_COMM_WORLD, 15);
         }""")
     assert start(f"{program}; echo done").status() == 151
+
+
+def test_a_warning_before_the_import_of_mpi4py_does_not_come_again(start):
+    pytest.importorskip("mpi4py")
+    world = start(f"""exec {sys.executable} -c 'import os, signal, time
+warnings = []
+signal.signal(signal.SIGUSR1, lambda *_: warnings.append(1))
+print("ready")
+while not warnings: time.sleep(0.01)
+from mpi4py import MPI
+time.sleep(0.5)
+print(len(warnings))'""")
+    warn_and_go_on(world)
+    assert world.output.read_text().split() == ["ready", "ready", "1", "1"]
