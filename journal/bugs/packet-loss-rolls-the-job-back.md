@@ -21,3 +21,21 @@
 - **Cost.** When load sets in, the tree is as quick to look for other paths as a healthy one for 2 s more. One run of `flooded-blackout` with 420 nodes on five cores passed, rebuilt in 4.9 s; it was not compared side by side.
 - **Since.** Off loopback the [ARP wait](../arp-wait.md) makes the span of touch 2.9 s. At 2.1 s, forty real daemons with a fan-out of 3 had no rollback in 90 s at 20% loss, and ten beside them with `--arp-wait 0s`.
   So the fault stays open without that wait. A simulated job of 500 still rolled back at 2.1 s, but the simulator repeats nothing that is lost; so many real daemons were not tried.
+
+## Copies under heavy loss
+
+- **Cause.** [Datagram copies](../datagram-copies.md) were made for 1% loss. They left out leaves' Beats, ended once a retry of TCP's had failed, and had 4 kB a second, less than Beats need at 20%.
+- **Fix.** A daemon on one of whose links a tenth of the packets is lost for 3 s lifts all three for 60 s. A link with a queue keeps its budget, and one whose peer is silent for 200 ms gets no copies.
+
+| 120 real daemons, a fan-out of 5, `--arp-wait 0s`; one run of 30 to 40 s each | Reports of `OUT_OF_TOUCH` at 20% | At 25% |
+| --- | --- | --- |
+| Before | 17 | |
+| Beats to leaves copied, and late leaves' replies | 5 | 48, 64, 69 |
+| That, with eight times the budget | | 8 |
+| All leaves' Beats and replies | 0 | 25 |
+| Pings copied instead, also after a failed retry | 2 | |
+| The fix | 0 | 0 |
+
+- **Tests.** `Triage.BeatsAreCopied…` and `LossMemories.OnlyHeavyLoss…`. Random loss on real links would make a test that fails now and then, so the rules in `Link` have none.
+- **Cost.** Under such loss a leaf wakes once more for each Beat, and a link may copy 32 kB a second.
+- **Left.** Networks that block UDP, which is what the simulator's `HeavyLossInADeepTree` shows, and the first 3 s. Over 120 real daemons were not tried.

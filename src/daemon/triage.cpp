@@ -24,7 +24,8 @@ bool brings_entry(const Wave& wave) { return wave.segment() && !wave.segment()->
 Haste haste_of_down(const Down& down, bool large) {
   const Haste haste = haste_of_wave(*down.wave);
   if (down.arc.end - down.arc.begin > 1) return haste;
-  return haste == Haste::kAlways && !(large && brings_entry(*down.wave)) ? haste : Haste::kNone;
+  if (haste == Haste::kUnderLoss) return Haste::kUnderHeavyLoss;
+  return large && brings_entry(*down.wave) ? Haste::kNone : haste;
 }
 
 Haste haste_of_parcel(const Upward& upward) {
@@ -47,7 +48,8 @@ Haste Triage::haste_of_reply(const Up& up, bool large) const {
   const bool of_leaf = up.tally.alive.count() <= 1;
   if (of_leaf && large && up.wave == entry_) return Haste::kNone;
   if (std::ranges::count(rounds_, up.wave) != 0) return Haste::kAlways;
-  return up.wave == beat_ && !of_leaf ? Haste::kUnderLoss : Haste::kNone;
+  if (up.wave != beat_) return Haste::kNone;
+  return of_leaf ? Haste::kUnderHeavyLoss : Haste::kUnderLoss;
 }
 
 Haste Triage::haste_of(const Message& message, bool large) const {

@@ -15,7 +15,8 @@ constexpr size_t kPacketHeaderBytes = 28 + Datagram::kHeaderBytes;  // with thos
 }  // namespace
 
 std::optional<Duration> LossMemory::wait_for(Time now, Haste haste) const {
-  if (haste == Haste::kNone) return std::nullopt;
+  if (haste == Haste::kNone || (haste == Haste::kUnderHeavyLoss && !is_heavy(now)))
+    return std::nullopt;
   const Duration wait = std::clamp(beat_time_, kLeastWait, kLongestWait);
   if (now < std::max(seen_until_, reported_until_)) return wait;
   return haste == Haste::kAlways ? std::optional(kWaitsWithoutLoss * wait) : std::nullopt;
@@ -58,9 +59,9 @@ void Copier::note_unacknowledged(size_t size) {
   if (oldest_.through + size <= written_) oldest_ = newest_;
 }
 
-std::optional<LinkSlice> Copier::take(Time now) {
+std::optional<LinkSlice> Copier::take(Time now, int budgets) {
   if (now < oldest_.due) return std::nullopt;
-  if (unacknowledged_ > std::min(tail_.size(), kMostBytes) || !spend(now)) {
+  if (unacknowledged_ > std::min(tail_.size(), kMostBytes) || !spend(now, budgets)) {
     give_up();
     return std::nullopt;
   }
@@ -70,10 +71,10 @@ std::optional<LinkSlice> Copier::take(Time now) {
   return LinkSlice{written_ - tail_.size(), tail_};
 }
 
-bool Copier::spend(Time now) {
+bool Copier::spend(Time now, int budgets) {
   const size_t packets = 1 + (tail_.size() - 1) / Datagram::kMaxSliceBytes;
   const auto bytes = static_cast<int64_t>(tail_.size() + packets * kPacketHeaderBytes);
-  const Time full_at = std::max(budget_full_at_, now) + bytes * kTimeForAByte;
+  const Time full_at = std::max(budget_full_at_, now) + bytes * kTimeForAByte / budgets;
   const int64_t allowed = haste_ == Haste::kAlways ? kBurstBytes : kBurstBytes / 2;
   if (full_at > now + allowed * kTimeForAByte) return false;
   budget_full_at_ = full_at;

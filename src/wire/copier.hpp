@@ -10,7 +10,8 @@ namespace pset {
 // Whether a message that is not acknowledged in time is worth a copy.
 enum class Haste : uint8_t {
   kNone,
-  kUnderLoss,  // for what an idle job sends too, since each watch costs a timer and a packet
+  kUnderHeavyLoss,  // for what even an idle leaf sends or gets
+  kUnderLoss,       // for what an idle job sends too, since each watch costs a timer and a packet
   kAlways
 };
 
@@ -21,6 +22,9 @@ class LossMemory {
   static constexpr Duration kLasts = std::chrono::seconds(60);
 
   void note_loss(Time now) { seen_until_ = now + kLasts; }
+  // So much is lost that TCP's retries can keep every path silent for seconds.
+  void note_heavy_loss(Time now) { heavy_until_ = seen_until_ = now + kLasts; }
+  [[nodiscard]] bool is_heavy(Time now) const { return now < heavy_until_; }
   // A peer with many links learns of loss sooner than a leaf.
   void note_report(Time now) { reported_until_ = now + kLasts; }
   // A peer acknowledges only once it runs, and a Beat's time to its quorum shows how long that
@@ -35,6 +39,7 @@ class LossMemory {
 
  private:
   Time seen_until_{};
+  Time heavy_until_{};
   Time reported_until_{};
   Duration beat_time_{};
 };
@@ -48,6 +53,8 @@ class Copier {
   // A link's budget, with the packets' headers. Half of it is kept for Haste::kAlways.
   static constexpr int64_t kBurstBytes = 16'000;
   static constexpr Duration kTimeForAByte = std::chrono::microseconds(250);
+  // At 20% loss about half of the Beats need a copy, and a large job's take over a kilobyte.
+  static constexpr int kBudgetsUnderHeavyLoss = 8;
 
   // Every byte that TCP is given must pass through one of these two.
   void wrote(std::string_view bytes);
@@ -57,7 +64,7 @@ class Copier {
   // Of what has been written, the peer's kernel may lack only the last so many bytes.
   void note_unacknowledged(size_t size);
   // Right after that: what to send now, if anything. It is valid until the next call.
-  [[nodiscard]] std::optional<LinkSlice> take(Time now);
+  [[nodiscard]] std::optional<LinkSlice> take(Time now, int budgets = 1);
   void give_up() { oldest_ = newest_ = {}; }
 
   [[nodiscard]] Time deadline() const { return oldest_.due; }
@@ -68,7 +75,7 @@ class Copier {
     Time due = kNever;
   };
 
-  [[nodiscard]] bool spend(Time now);
+  [[nodiscard]] bool spend(Time now, int budgets);
 
   std::string tail_;  // the last bytes written
   uint64_t written_ = 0;

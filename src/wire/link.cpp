@@ -25,6 +25,8 @@ constexpr int kRetriesOnANarrowPath = 3;
 constexpr int kLongestRetryOption = 44;
 constexpr int kLongestRetryMs = 1000;
 constexpr Duration kSurveyInterval = std::chrono::seconds(1);
+// In a row. An outage that is ridden out spoils two at most.
+constexpr int kSurveysOfHeavyLoss = 3;
 
 tcp_info facts_of(int socket) {
   tcp_info facts{};
@@ -84,7 +86,7 @@ void Link::begin_handshake() {
 }
 
 void Link::on_bytes(std::string_view bytes) {
-  heard_ = active_ = current_time();
+  heard_at_all_ = heard_ = active_ = current_time();
   const bool handshaking = opening();
   const Result<> received = channel_.receive(bytes, *this);
   if (ended()) return;
@@ -107,7 +109,11 @@ Channel::CopyFate Link::receive_copy(const Datagram& copy) {
     return Channel::CopyFate::kRefused;
   }
   // A forged or replayed datagram must not keep an idle link open.
-  if (*fate != Channel::CopyFate::kUsed) active_ = active_before;
+  if (*fate == Channel::CopyFate::kUsed) {
+    heard_at_all_ = active_;
+  } else {
+    active_ = active_before;
+  }
   return *fate;
 }
 
@@ -207,6 +213,9 @@ void Link::survey_path(Time now) {
   survey_at_ = now + kSurveyInterval;
   const PathFacts before = std::exchange(path_, path_facts_of(descriptor()));
   if (path_.lost_packets > before.lost_packets) owner_.losses().note_loss(now);
+  const bool lossy = now < heard_at_all_ + kSurveyInterval && path_.lost_many_since(before);
+  lossy_surveys_ = lossy ? std::min(lossy_surveys_ + 1, kSurveysOfHeavyLoss) : 0;
+  if (lossy_surveys_ == kSurveysOfHeavyLoss) owner_.losses().note_heavy_loss(now);
 }
 
 void Link::send_copy(Time now) {
@@ -215,8 +224,12 @@ void Link::send_copy(Time now) {
   if (now < copy_deadline()) return;
   // Once TCP's retry has failed the path is cut, and the detector times the cut's end by TCP.
   // Copies for a dead neighbour would also wait for its address, and fill the one UDP socket.
-  if (muted() || stalled()) return copier_.give_up();
-  const std::optional<LinkSlice> due = copier_.take(now);
+  // But under heavy loss retries fail all the time, so there it takes the peer's silence too.
+  const bool heavy = owner_.losses().is_heavy(now) && !path_.has_queue();
+  const bool only_lossy = heavy && now < heard_at_all_ + kLeastStuck / 2;
+  if (muted() || (!only_lossy && stalled())) return copier_.give_up();
+  const std::optional<LinkSlice> due =
+      copier_.take(now, heavy ? Copier::kBudgetsUnderHeavyLoss : 1);
   // A packet in this node's own queue is not lost, and a copy would only lengthen that queue.
   if (!due || outflow().queued > 0) return;
   for (size_t at = 0; at < due->bytes.size(); at += Datagram::kMaxSliceBytes) {

@@ -173,6 +173,7 @@ class Link final : private Stream, private Channel::Listener {
   bool owes_acknowledgement_ = false;
   PathFacts path_;
   Time survey_at_{};
+  int lossy_surveys_ = 0;  // in a row
   Phase phase_ = Phase::kConnecting;
   uint32_t caller_ = 0;
   bool dialed_;
@@ -184,6 +185,7 @@ class Link final : private Stream, private Channel::Listener {
   Time started_;
   Time established_;
   Time heard_{};
+  Time heard_at_all_{};  // by TCP or in a copy
   Time counted_from_{};
   Time muted_until_ = kNever;
   Time active_;  // the last traffic

@@ -46,13 +46,13 @@ TEST(Triage, ALargeJobsLeavesAreWatchedOnlyInARoundThatIsRepeated) {
   }
 }
 
-TEST(Triage, BeatsAreCopiedOnlyBetweenRelaysAndUnderLoss) {
+TEST(Triage, BeatsAreCopiedOnlyUnderLossAndALeafsOnlyUnderHeavyLoss) {
   Triage triage;
   triage.note_received(down(1, Beat{}, kWholeRing));
   EXPECT_EQ(triage.haste_of(down(1, Beat{}, kWholeRing)), kUnderLoss);
   EXPECT_EQ(triage.haste_of(reply(1, 2)), kUnderLoss);
-  EXPECT_EQ(triage.haste_of(down(1, Beat{}, kLeaf)), kNone);
-  EXPECT_EQ(triage.haste_of(reply(1, 1)), kNone);
+  EXPECT_EQ(triage.haste_of(down(1, Beat{}, kLeaf)), kUnderHeavyLoss);
+  EXPECT_EQ(triage.haste_of(reply(1, 1)), kUnderHeavyLoss);
 }
 
 TEST(Triage, ReadsAreNeverCopied) {

@@ -108,6 +108,16 @@ TEST(LossMemories, LossShortensTheWaitAndHasBeatsWatchedForAWhile) {
   EXPECT_FALSE(memory.wait_for(now + LossMemory::kLasts, Haste::kUnderLoss));
 }
 
+TEST(LossMemories, OnlyHeavyLossHasALeafsBeatsWatched) {
+  LossMemory memory;
+  const Time now(1h);
+  memory.note_loss(now);
+  EXPECT_EQ(memory.wait_for(now, Haste::kUnderHeavyLoss), std::nullopt);
+  memory.note_heavy_loss(now);
+  EXPECT_EQ(memory.wait_for(now, Haste::kUnderHeavyLoss), 2ms);
+  EXPECT_EQ(memory.wait_for(now + LossMemory::kLasts, Haste::kUnderHeavyLoss), std::nullopt);
+}
+
 TEST(LossMemories, SlowBeatsLengthenTheWaitUpToALimit) {
   const Time now(1h);
   LossMemory memory;
