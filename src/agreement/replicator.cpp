@@ -88,6 +88,10 @@ std::optional<Confirmation> Replicator::count(Time now, const Wave& wave) {
     beat_time_ = now - Time(wave.started);
     patience_.note_reply(beat_time_);
     quorum_at_ = now;
+    // That beat has put elections off, but only the next can tell that the majority is back.
+    const Settings& settings = patience_.settings();
+    const bool doubted = beat->bulletin.unbacked > 2 * settings.beat_interval();
+    if (doubted && beat_time_ < settings.doubt_delay() && log_.commit() >= first_) beat_after(now);
   }
   if (beat->ticket <= confirmed_) return std::nullopt;
   confirmed_ = beat->ticket;

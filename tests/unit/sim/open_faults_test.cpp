@@ -42,21 +42,30 @@ TEST(OpenFaults, DISABLED_ASlowElectionEndsNoSoundNodesLease) {
   EXPECT_FALSE(stage.eventually([&] { return sound.node().lease().until <= sound.now(); }));
 }
 
-TEST(OpenFaults, DISABLED_ACoordinatorThatFreezesJustAfterAStallOfAllStopsNobody) {
+void expect_touch_through_a_freeze_after_a_stall_of_all(Duration stall, Duration rest) {
+  Stage stage({.nodes = 5}, ocean_of(5));
+  Process* const rank = stage.attach_ranks(5).at(stage.leaves().at(0));
+  const auto is_out_of_touch = [&] {
+    return rank->check({"ocean", Version(1)}) == PSET_STATE_OUT_OF_TOUCH;
+  };
+  stage.run_for(1s);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.pause();
+  stage.run_for(stall);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.resume();
+  stage.run_for(rest);
+  stage.daemon(stage.coordinator()).pause();
+  EXPECT_FALSE(stage.eventually(is_out_of_touch, 2s)) << stall / 1ms << ", " << rest / 1ms;
+}
+
+TEST(AStallOfAll, AndAFreezeOfTheCoordinatorSoonAfterStopNobody) {
   for (Duration rest = 20ms; rest <= 200ms; rest += 20ms) {
-    Stage stage({.nodes = 5}, ocean_of(5));
-    Process* const rank = stage.attach_ranks(5).at(stage.leaves().at(0));
-    const auto is_out_of_touch = [&] {
-      return rank->check({"ocean", Version(1)}) == PSET_STATE_OUT_OF_TOUCH;
-    };
-    stage.run_for(1s);
-    for (Daemon& daemon : stage.cluster.daemons()) daemon.pause();
-    stage.run_for(300ms);
-    for (Daemon& daemon : stage.cluster.daemons()) daemon.resume();
-    stage.run_for(rest);
-    stage.daemon(stage.coordinator()).pause();
-    EXPECT_FALSE(stage.eventually(is_out_of_touch, 2s)) << "after a rest of " << rest / 1ms;
+    for (const Duration stall : {300ms, 490ms})
+      expect_touch_through_a_freeze_after_a_stall_of_all(stall, rest);
   }
+}
+
+TEST(OpenFaults, DISABLED_ACoordinatorThatFreezesInItsFirstBeatAfterAStallStopsNobody) {
+  expect_touch_through_a_freeze_after_a_stall_of_all(490ms, 60us);
 }
 
 // The simulator repeats nothing that is lost, so this is harsher than the same loss under TCP.
