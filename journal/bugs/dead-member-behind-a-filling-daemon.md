@@ -9,3 +9,5 @@
 - **Beside a live program** the daemon [named no missing process](laggard-keeps-its-dead.md), in case a claim was unread. It now looks whether one is. `SlowLinks.AProcessThatNeverComesBackGoesThoughItsNeighbourIsBack` failed before.
 - **Still late.** The dead then go two process timeouts after the first snapshot, which took 8 to 21 s in eight runs. So `test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags`, which allows 30 s, failed in two of them.
   To count the time before the snapshot would evict a stopped process sooner than promised after a time without a majority.
+- **Since** [a laggard has one sender](laggard-on-a-busy-link.md#one-sender-at-a-time), the dead went after 15 to 18 s in six runs, and after 19 to 30 s in four without.
+  The wait for the snapshot stays. `test_open_fault[ADeadProcessBeside]` shows it every time, and replaces that test.

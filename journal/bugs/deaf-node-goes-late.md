@@ -7,3 +7,8 @@
 - **A first fix** kept one such sum for all nodes, and so charged a node for a beat that it had answered. `ADaemonStarvedByItsNodesLaunch…` caught that.
 - **Not taken.** Counting every beat that finds a quorum at last. After a stall of the network, a node would be charged for beats from before its last answer.
 - **Test.** `Paths.AFarNodeThatCannotHear…`, seen to fail without the fix.
+
+## Why it still takes the process timeout
+
+Take a node that hears nothing, and one whose way in has a queue of 3 s. For those 3 s both send the same messages and answer no probe. A slow link is no excuse for an eviction, so no verdict may come sooner.
+To ignore such a node's own messages would evict both, and was not built. `test_open_fault[ANodeThatCannotHear]` is the first run, and `SlowLinks.ANodeWhoseWayInHasAQueue…` the second.

@@ -61,6 +61,7 @@ void CatchUp::hurry(Time now, Address peer) {
   if (more_) return;
   source_ = peer;
   pull_at_ = std::min(pull_at_, now);
+  busy_until_ = {};
   pushes_.end_flow();
 }
 
@@ -93,9 +94,15 @@ void CatchUp::receive(Time now, Address from, const Pulled& pulled) {
   pushes_.hand_over();
   pushes_.end_flow();
   more_ = pulled.more;
-  attempts_ = 0;
+  go_on_with(now, from);
+}
+
+// If each late answer brought a new pull, several peers would send the same entries for ever.
+void CatchUp::go_on_with(Time now, Address from) {
+  const bool awaits_another = from != asked_ && attempts_ > 0 && pulls_from(now) != Index();
   source_ = from;
-  if (behind()) pull_at_ = now;
+  attempts_ = awaits_another ? 1 : 0;
+  if (behind() && !awaits_another) pull_at_ = now;
 }
 
 void CatchUp::receive_part(Time now, Address from, const Pulled& pulled, const SnapshotPart& part) {
@@ -111,10 +118,10 @@ void CatchUp::receive_part(Time now, Address from, const Pulled& pulled, const S
   if (before == std::pair(log_.commit(), log_.rebase().target())) return;
   pushes_.hand_over();
   pushes_.end_flow();
-  source_ = refill_.server = loan_.server = from;
-  pull_at_ = refill_.due = now;
+  refill_.server = loan_.server = from;
+  refill_.due = std::max(now, busy_until_);
   more_ = true;
-  attempts_ = 0;
+  go_on_with(now, from);
 }
 
 void CatchUp::pushed(Time now, const Segment& segment, Index before) {
@@ -128,7 +135,10 @@ void CatchUp::pushed(Time now, const Segment& segment, Index before) {
 void CatchUp::arriving(Time now, Address from, Topic topic) {
   using enum Topic::Kind;
   const Time until = now + settings_.election_timeout;
+  if (topic.kind != kParcel && pulls_from(now) != Index())
+    busy_until_ = until + settings_.election_timeout;
   if (topic.kind == kEntries && Index(topic.number) == log_.matched().next()) {
+    refill_.due = std::max(refill_.due, busy_until_);
     log_.expect_next(now);
     pushes_.note_flow(now, wanted_last_, settings_);
   }
@@ -139,6 +149,12 @@ void CatchUp::arriving(Time now, Address from, Topic topic) {
     refill_.due = until;
     if (log_.empty() || behind() || !disk_waits()) log_.expect_next(now);
   }
+}
+
+Index CatchUp::pulls_from(Time now) const {
+  const bool lags =
+      log_.matched() < wanted_commit_ && lag_.has_outlasted(now, 2 * settings_.beat_interval());
+  return lags ? log_.matched().next() : Index();
 }
 
 std::optional<Address> CatchUp::caught_up_with(Time now) const {
@@ -168,6 +184,7 @@ uint32_t CatchUp::longest_pause() const {
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_touch) {
+  lag_.note(now, wanted_commit_.value - std::min(wanted_commit_, log_.matched()).value);
   if (snapshot_.index() != Index() && !log_.needs_snapshot(snapshot_.index())) snapshot_ = {};
   if (const auto ask = snapshot_.take_ask(now, 2 * settings_.beat_interval())) {
     return std::pair(ask->first, Pull{.part = ask->second});
@@ -182,7 +199,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::take_pull(Time now, bool in_tou
 Time CatchUp::deadline() const {
   const Time loan = log_.borrowed().has_wants() ? history_due(loan_) : kNever;
   if (snapshot_.is_under_way()) return std::min(loan, snapshot_.deadline());
-  return std::min({loan, news_due(), disk_waits() ? history_due(refill_) : kNever});
+  return std::min({loan, news_due(), disk_waits() ? refill_due() : kNever});
 }
 
 // Each peer that sends history would take as much of the link as the new entries get. But a daemon
@@ -192,8 +209,17 @@ Time CatchUp::history_due(const Errand& errand) const {
   return std::clamp(pushes_.flows_until(), errand.due, errand.due + 4 * settings_.election_timeout);
 }
 
+// No reader waits for the disk's history, so it also gives way for as long as the lag shrinks.
+Time CatchUp::refill_due() const {
+  const Time due = history_due(refill_);
+  const std::optional<Time> gained_at = lag_.gained_at();
+  return gained_at ? std::max(due, *gained_at + 4 * settings_.election_timeout) : due;
+}
+
+// On a busy link the last pull's answer may only be queued, and a second one would halve its rate.
 Time CatchUp::news_due() const {
-  return std::max({pull_at_, log_.expected_until(), pushes_.flows_until()});
+  const Time repeat_at = attempts_ > 0 ? busy_until_ : Time();
+  return std::max({pull_at_, repeat_at, log_.expected_until(), pushes_.flows_until()});
 }
 
 bool CatchUp::disk_waits() const { return log_.wants_refill() || log_.rebase().wanted_after(); }
@@ -212,7 +238,8 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_loan(Time now) {
 }
 
 std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
-  if (!disk_waits() || now < history_due(refill_)) return std::nullopt;
+  if (!disk_waits() || now < refill_due()) return std::nullopt;
+  lag_.note_setback(now);
   const auto peer = begin(now, refill_);
   if (!peer) return std::nullopt;
   if (const std::optional<Index> after = log_.rebase().wanted_after()) {
@@ -224,6 +251,7 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_refill(Time now) {
 
 std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_touch) {
   if (in_touch && !behind()) {
+    lag_ = {};
     pull_at_ = now + 2 * settings_.election_timeout;
     attempts_ = 0;
     return std::nullopt;
@@ -243,6 +271,8 @@ std::optional<std::pair<Address, Pull>> CatchUp::pull_news(Time now, bool in_tou
   pull_at_ = rota_first ? now : now + interval * pause;
   if (++attempts_ > 2) more_ = false;
   if (!peer) return std::nullopt;
+  lag_.note_pull();
+  asked_ = *peer;
   const bool seatless = !log_.empty() && !log_.membership().self();
   return std::pair(*peer, Pull{log_.matched(), log_.commit(), log_.term(), seatless});
 }

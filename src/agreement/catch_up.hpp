@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "agreement/lag.hpp"
 #include "agreement/log.hpp"
 #include "agreement/pushes.hpp"
 #include "agreement/snapshot_fetch.hpp"
@@ -70,6 +71,9 @@ class CatchUp {
   void arriving(Time now, Address from, Topic topic);
   // A daemon that hears no coordinator also pulls now and then, to find the job, or its own end.
   [[nodiscard]] std::optional<std::pair<Address, Pull>> take_pull(Time now, bool in_touch);
+  // From this entry on, waves should bring none: on a busy link their copies of what is pulled
+  // would keep this daemon from gaining on the log. 0 while they are welcome.
+  [[nodiscard]] Index pulls_from(Time now) const;
   // A peer that has lately sent all that it had.
   [[nodiscard]] std::optional<Address> caught_up_with(Time now) const;
 
@@ -104,7 +108,10 @@ class CatchUp {
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_loan(Time now);
   [[nodiscard]] bool disk_waits() const;
   [[nodiscard]] Time news_due() const;
+  [[nodiscard]] Time refill_due() const;
   [[nodiscard]] Time history_due(const Errand& errand) const;
+  // `from` has sent something useful.
+  void go_on_with(Time now, Address from);
   void receive_part(Time now, Address from, const Pulled& pulled, const SnapshotPart& part);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_news(Time now, bool in_touch);
   [[nodiscard]] std::optional<std::pair<Address, Pull>> pull_refill(Time now);
@@ -126,7 +133,9 @@ class CatchUp {
   Index wanted_commit_;
   bool more_ = false;
   std::optional<Address> source_;  // for the next pull
+  Address asked_;                  // by the last one
   Time pull_at_;
+  Time busy_until_{};      // the link is, with long messages for a laggard
   uint32_t attempts_ = 0;  // since the last useful reply
   Rota turn_;
   Address caught_up_with_;
@@ -135,6 +144,7 @@ class CatchUp {
   Errand loan_;
   SnapshotFetch snapshot_;
   Pushes pushes_{log_};
+  Lag lag_;
   std::vector<Waiter> waiters_;
 };
 

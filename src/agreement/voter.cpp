@@ -174,10 +174,16 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   const uint64_t lag = end.value - std::min(end, log_.matched()).value;
   const bool same_term = progress_.term == beat.log.term;
   const bool gained = same_term && (log_.matched() >= progress_.goal || lag < progress_.lag);
-  if (gained || !same_term) progress_ = {beat.log.term, end, lag, now, log_.matched()};
+  if (gained || !same_term) {
+    const bool losing = same_term && away == Duration() && lag >= progress_.lag;
+    progress_ = {beat.log.term, end, lag, now, log_.matched()};
+    progress_.losing = losing;
+  }
   if (gained || lag == 0 || now < log_.expected_until()) presumed_stuck_ = false;
-  // One message alone is waited for, or a link that is slower than the log would pass for sound.
-  if (now < log_.expected_until() && log_.matched() == progress_.matched) progress_.at = now;
+  // A backlog is waited for while it arrives, since its entries may be far longer than new ones. If
+  // the last one left no less, the link may be slower than the log, and one message alone is.
+  const bool excused = !progress_.losing || log_.matched() == progress_.matched;
+  if (now < log_.expected_until() && excused) progress_.at = now;
   progress_.first_beat = !same_term;
   progress_.stuck = presumed_stuck_ || is_long_ago(now, progress_.at);
   return log_.matched() >= beat.roster_index && !progress_.stuck ? Answer::kYes : Answer::kAbstain;

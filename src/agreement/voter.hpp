@@ -62,6 +62,7 @@ class Voter {
     Index matched;  // at that time
     bool stuck = false;
     bool first_beat = false;  // the last beat was the first that it had in this term
+    bool losing = false;      // the lag did not shrink on the way to the last goal
   };
 
   [[nodiscard]] Answer answer_pre_vote(Time now, const Wave& wave, const PreVote& asked);

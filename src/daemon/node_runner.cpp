@@ -256,15 +256,17 @@ void NodeRunner::on_message(Time now, Address from, std::string_view body) {
     triage_.note_received(*message);
     pace_copies(*message);
     node_->receive(now, from, *message);
-    if (message->job == node_->job()) withdraw_entries(from, commit_of(*message));
+    if (message->job == node_->job()) withdraw_entries(from, *message);
   }
 }
 
 // A laggard may have got them from another peer. New entries would wait behind them, and be stale
-// too when their turn came.
-void NodeRunner::withdraw_entries(Address peer, Index through) {
-  using enum Topic::Kind;
-  transport_->withdraw(peer, Topic{kEntries, 1}.packed(), Topic{kEntries, through.value}.packed());
+// too when their turn came. One that pulls needs only its next, which may answer its pull.
+void NodeRunner::withdraw_entries(Address peer, const Message& message) {
+  const auto topic = [](uint64_t index) { return Topic{Topic::Kind::kEntries, index}.packed(); };
+  transport_->withdraw(peer, topic(1), topic(commit_of(message).value));
+  if (const auto* up = std::get_if<Up>(&message.body); up && up->pulls_from != Index())
+    transport_->withdraw(peer, topic(up->pulls_from.value + 1), topic(UINT64_MAX));
 }
 
 void NodeRunner::on_arriving(Time now, Address from, uint64_t topic) {

@@ -98,7 +98,7 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   void send(Time now, const std::vector<Send>& sends);
   void pace_copies(const Message& message);
   void probe(Time now, Address target);
-  void withdraw_entries(Address peer, Index through);
+  void withdraw_entries(Address peer, const Message& message);
   void watch_work(Time began);
   void watch_vote(Time now);
   void watch_run(Time now, const Effects& effects);

@@ -28,6 +28,8 @@ class Lookout {
 
   // Takes each new routine beat of the present coordinator. An `heir` is among the first to stand.
   void beat(Time now, Address from, const Wave& wave, bool heir);
+  // Until the next beat. A laggard can't be elected, and its beats are late since its link is full.
+  void leave_coordinator_to_others() { overdue_at_ = kNever; }
   // This daemon is among the first to stand if that candidate fails.
   void await_candidate(Time now, NodeId candidate);
   void heard(Time now, Address peer) { witness_.heard(now, peer); }

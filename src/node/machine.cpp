@@ -210,6 +210,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
       clock_lead_.note(wave.id, bulletin_, wall_time(), log_.membership().self());
       const bool heir = election_.is_heir(wave.origin, bulletin_.late);
       lookout_.beat(now, from, wave, heir);
+      if (catch_up_.pulls_from(now) != Index()) lookout_.leave_coordinator_to_others();
       checkup_.beat(now, wave, heir);
       keepalive_.beat(now, from, wave.origin);
     }
@@ -363,6 +364,7 @@ void Node::Machine::drop_lapse(Address peer) {
 // One pass over the parts. True if it gave them more to do.
 bool Node::Machine::step(Time now) {
   tree_.tick(now);
+  relay_.note_pulling(catch_up_.pulls_from(now));
   relay_.flush(now);
   relay_.collect([&](const Wave& wave, const Tally& tally, const Tally& fresh) {
     if (coordinator_) coordinator_->heard(wave, fresh);

@@ -58,7 +58,8 @@ struct Up {
   bool stuck = false;     // the sender gets no entries, so it relays nothing
   bool filling = false;   // the sender has no log, and so knows no seat, but one is arriving
   Index commit;           // the sender's own
-  PSET_FIELDS(wave, tally, complete, orphan, stuck, filling, commit)
+  Index pulls_from;       // see CatchUp::pulls_from()
+  PSET_FIELDS(wave, tally, complete, orphan, stuck, filling, commit, pulls_from)
 };
 
 // Looks for a relay to take over an arc.

@@ -111,7 +111,14 @@ void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
   }
 }
 
+bool Relay::is_unwanted(Time now, const Wave& wave, Address to) const {
+  const auto pulling = pulling_until_.find(to);
+  return pulling != pulling_until_.end() && now < pulling->second && wave.segment() &&
+         !wave.segment()->entries.empty();
+}
+
 void Relay::send_down(Time now, Passage& passage, const Child& child) {
+  if (is_unwanted(now, *passage.wave, child.address)) return;
   outbox_.send(child.address, Down{passage.wave, child.arc, {}, now < log_.expected_until()});
   if (!passage.wave->wants_reply()) return;
   tree_.await(now, child.arc, std::holds_alternative<Beat>(passage.wave->question));
@@ -162,12 +169,17 @@ void Relay::tend_wards(Time now, const Passage& passage, bool observing) {
   for (const Ward& ward : wards_) {
     const bool called = now < ward.called_until;
     if (called && std::ranges::count(passage.awaited, ward.address, &Child::address) != 0) continue;
-    if ((observing || called) && (light || now < ward.until))
+    if ((observing || called) && (light || now < ward.until) &&
+        !is_unwanted(now, wave, ward.address))
       outbox_.send(ward.address, Down{passage.wave});
   }
 }
 
 void Relay::receive(Time now, Address from, const Up& up) {
+  std::erase_if(pulling_until_, [&](const auto& pulling) {
+    return pulling.first == from || now >= pulling.second;
+  });
+  if (up.pulls_from != Index()) pulling_until_[from] = now + patience_.for_election();
   const auto ward = std::ranges::find(wards_, from, &Ward::address);
   if (up.orphan && ward != wards_.end()) {
     ward->until = now + patience_.for_election();
@@ -177,7 +189,7 @@ void Relay::receive(Time now, Address from, const Up& up) {
   if (!passage || up.filling) pass_on_life(now, from, up);
   if (!passage) return;
   if (std::holds_alternative<Beat>(passage->wave->question))
-    tree_.note_round_trip(from, now - passage->arrived);
+    tree_.note_round_trip(from, now - passage->arrived, up.pulls_from != Index());
   add(now, *passage, up.tally);
   if (up.complete) {
     std::erase_if(passage->awaited, [&](const Child& child) { return child.address == from; });
@@ -270,7 +282,7 @@ void Relay::report(Time now, Passage& passage) {
   const bool filling = has_processes_ && log_.empty() && now < log_.expected_until();
   for (const Address parent : passage.parents) {
     outbox_.send(parent, Up{passage.wave->id, passage.tally, complete, orphan, voter_.is_stuck(),
-                            filling, log_.commit()});
+                            filling, log_.commit(), pulls_from_});
   }
   passage.news = false;
   passage.complete = complete;

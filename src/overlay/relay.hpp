@@ -26,6 +26,8 @@ class Relay {
   void take_in(Time now, Address orphan);
   // Whether a process has come to this daemon. If not, its node may have come back without them.
   void note_processes(bool any) { has_processes_ = any; }
+  // See CatchUp::pulls_from(). Replies tell it to the parents.
+  void note_pulling(Index from) { pulls_from_ = from; }
 
   // Lets the voter answer what it could not before, and sends what is due.
   void flush(Time now);
@@ -59,6 +61,7 @@ class Relay {
   Passage& remember(Time now, WavePointer wave);
   void spread(Time now, Passage& passage, Arc arc, Reach reach);
   void send_down(Time now, Passage& passage, const Child& child);
+  [[nodiscard]] bool is_unwanted(Time now, const Wave& wave, Address to) const;
   void observe(Time now, const Passage& passage);
   void tend_wards(Time now, const Passage& passage, bool observing);
   void pass_on_life(Time now, Address from, const Up& up);
@@ -78,6 +81,8 @@ class Relay {
   // By origin and kind, the number of the newest wave of `tended_term_` that was theirs to get.
   std::map<std::pair<Incarnation, size_t>, uint64_t> tended_;
   Term tended_term_;
+  std::map<Address, Time> pulling_until_;  // the children and wards that want no entries
+  Index pulls_from_;
   uint64_t launched_ = 0;
   bool has_processes_ = false;
   Time in_tree_at_{};  // when a coordinator's wave last came from a parent that is no observer

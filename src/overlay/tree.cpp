@@ -132,8 +132,8 @@ std::vector<NodeId> Tree::take_doubts(Time now) {
   return doubts;
 }
 
-void Tree::note_round_trip(Address peer, Duration time) {
-  const Duration most_growth = patience_.settings().beat_interval() / 50;
+void Tree::note_round_trip(Address peer, Duration time, bool full) {
+  const Duration most_growth = full ? time : patience_.settings().beat_interval() / 50;
   for (Branch& branch : branches_) {
     if (branch.address == peer) branch.round_trip = std::min(time, branch.round_trip + most_growth);
   }

@@ -36,8 +36,8 @@ class Tree {
   void await(Time now, Arc arc, bool beat);
   [[nodiscard]] std::vector<NodeId> take_doubts(Time now);
   void heard(Address peer);
-  // It has answered a beat after so long.
-  void note_round_trip(Address peer, Duration time);
+  // It has answered a beat after so long. Unless its link is `full`, that may have been chance.
+  void note_round_trip(Address peer, Duration time, bool full = false);
   // A relay that says that it is stuck stays late, whatever else is heard of it.
   void note_stuck(Time now, Address peer, bool stuck);
   void lost(Time now, Address peer);

@@ -20,8 +20,13 @@ FAULTS = {
     "ASlowElectionEnds": ("only a coordinator can raise a lease's ceiling", "sound.node"),
     "ACoordinatorThatFreezes": ("the beat after a stall puts off elections, but renews no touch",
                                 "is_out_of_touch"),
-    "HeavyLossInADeepTree": ("now and then, no path carries a beat for a node timeout",
+    "HeavyLossInADeepTree": ("without copies, no path may carry a beat for a node timeout",
                              "is_ever_out_of_touch"),
+    "ANodeThatCannotHear": ("it looks like a node whose way in has a long queue", "stage.version"),
+    "AShortOutageOfAVerySlow": ("observers' waves, pings and probes fill the link", "lag_left"),
+    "AnOutageOfANearlyFull": ("the link has no room for the backlog", "lag_left"),
+    "ADeadProcessBeside": ("a daemon without a log can't name who is missing",
+                           "Actual: { 1, 2, 3, 4, 5, 6 }"),
 }
 
 pytestmark = pytest.mark.skipif(not SCRIPTS.exists(), reason="the unit tests are not built")

@@ -313,7 +313,9 @@ void Daemon::transmit(Machine peer, Message message) {
   }
   if (!delay) return;
   if (needs_standby(message)) tend_standby(peer);
-  timeline_.after(*delay, [this, peer, message = std::move(message)] {
+  const Duration queued =
+      network.enqueue(timeline_.now(), peer, [&] { return encode(message).size(); });
+  timeline_.after(*delay + queued, [this, peer, message = std::move(message)] {
     cluster_.daemon(peer).deliver(machine_, message);
   });
 }
@@ -359,7 +361,8 @@ void Daemon::probe(Machine peer) {
   const std::optional<Duration> there = network.delay(machine_, peer);
   timeline_.trace(name(), "probes n{}{}", peer, there ? "" : " (lost)");
   if (!there) return;
-  timeline_.after(*there, [this, peer, &network, asker = incarnation_] {
+  const Duration queued = network.enqueue(timeline_.now(), peer, [] { return size_t{0}; });
+  timeline_.after(*there + queued, [this, peer, &network, asker = incarnation_] {
     const Daemon& asked = cluster_.daemon(peer);
     const std::optional<Probed> answer = asked.answer_probe();
     std::optional<Duration> back = network.delay(peer, machine_);

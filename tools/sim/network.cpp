@@ -62,6 +62,16 @@ void Network::set_queue(Machine machine, bool inbound, Duration wait) {
   has_had_stragglers_ = true;
 }
 
+Duration Network::enqueue(Time now, Machine to, const std::function<size_t()>& bytes) {
+  constexpr size_t kHeaderBytes = 66;  // Ethernet's, IP's and TCP's
+  const auto inlet = inlets_.find(to);
+  if (inlet == inlets_.end()) return {};
+  auto& [rate, free_at] = inlet->second;
+  free_at =
+      std::max(free_at, now) + Duration(Duration(1s).count() * (kHeaderBytes + bytes()) / rate);
+  return free_at - now;
+}
+
 bool Network::passes(Machine from, Machine to) const {
   return std::ranges::none_of(cuts_, [&](const auto& numbered) {
     const Cut& cut = numbered.second;

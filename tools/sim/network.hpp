@@ -1,6 +1,7 @@
 // Decides what becomes of each message between machines.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -60,11 +61,20 @@ class Network {
   // Whatever goes to the machine waits so long in a queue; or whatever it sends.
   void set_queue(Machine machine, bool inbound, Duration wait);
 
+  // The machine's way in carries so many bytes a second, and the rest wait in turn.
+  void set_inbound_rate(Machine machine, size_t rate) { inlets_[machine].rate = rate; }
+  // How long a packet with so many bytes of data, which reaches that queue now, takes to pass it.
+  [[nodiscard]] Duration enqueue(Time now, Machine to, const std::function<size_t()>& bytes);
+
  private:
   struct Cut {
     std::vector<bool> from;
     std::vector<bool> to;
     bool both_ways = false;
+  };
+  struct Inlet {
+    size_t rate = 0;
+    Time free_at{};
   };
 
   Random& random_;
@@ -76,6 +86,7 @@ class Network {
   std::set<Machine> narrow_;
   std::map<Machine, double> losses_;
   std::map<std::pair<Machine, bool>, Duration> queues_;
+  std::map<Machine, Inlet> inlets_;
 };
 
 }  // namespace pset::sim

@@ -163,6 +163,41 @@ TEST_F(Laggard, NeedsToPullOnlyTheGap) {
   EXPECT_EQ(log_.matched(), Index(20));
 }
 
+class Puller : public Laggard {
+ protected:
+  // It lacks committed entries, and has asked two peers.
+  Puller() {
+    catch_up_.want(kStart, address_of(1), Index(9), Index(9));
+    EXPECT_EQ(catch_up_.take_pull(kStart, true).value().first, address_of(1));
+    EXPECT_EQ(catch_up_.pulls_from(kStart), Index());
+    catch_up_.suggest(address_of(2));
+    EXPECT_EQ(catch_up_.take_pull(now_, true).value().first, address_of(2));
+  }
+
+  Time now_ = kStart + 200ms;
+};
+
+TEST_F(Puller, WantsNoEntriesInWavesUntilItHasWhatIsCommitted) {
+  for (uint64_t index = 2; index <= 9; ++index) {
+    EXPECT_EQ(catch_up_.pulls_from(now_), Index(index));
+    catch_up_.receive(now_, address_of(2), {segment_of(index)});
+  }
+  EXPECT_EQ(catch_up_.pulls_from(now_), Index());
+}
+
+TEST_F(Puller, PullsAgainOnlyAfterTheLastPullsAnswer) {
+  catch_up_.receive(now_, address_of(1), {segment_of(2)});
+  EXPECT_FALSE(catch_up_.take_pull(now_, true));
+  catch_up_.receive(now_, address_of(2), {segment_of(3)});
+  EXPECT_TRUE(catch_up_.take_pull(now_, true));
+}
+
+TEST_F(Puller, RepeatsNoPullWhileItsLinkIsBusy) {
+  catch_up_.arriving(now_, address_of(1), {Topic::Kind::kRefill, 0});
+  EXPECT_FALSE(catch_up_.take_pull(now_ + 700ms, true));
+  EXPECT_TRUE(catch_up_.take_pull(now_ + 800ms, true));
+}
+
 TEST(CatchUpTest, APullForTheArchiveDoesNotDisplaceOneForNews) {
   MemoryDisk disk;
   Log log = disk.found(0, genesis(3));

@@ -1,4 +1,5 @@
 // Entries that take longer to send, or to plan, than the election timeout.
+#include "base/arp.hpp"
 #include "stage.hpp"
 
 namespace pset::sim {
@@ -96,6 +97,25 @@ TEST(SlowLinks, ADeadProcessDoesNotWaitForTheSnapshot) {
   restart_behind_a_slow_snapshot(true, false);
 }
 
+TEST(OpenFaults, DISABLED_ADeadProcessBesideALiveOneDoesNotWaitForTheSnapshot) {
+  Stage stage({.nodes = 3, .compaction = {.period_bytes = 200, .snapshot_share = SIZE_MAX}},
+              ocean_of(6));
+  const std::vector<Process*> ranks = stage.attach_ranks(6);
+  const Machine home = stage.leaves().at(0);
+  for (const char* prefix : {"a", "b", "c"}) {
+    ASSERT_EQ(stage.publish(*ranks[home], many_sets(prefix, 100)).status, PSET_OK);
+    stage.run_for(2s);
+  }
+  stage.population.excuse_all();
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(1000);
+  stage.kill_daemon(home);
+  ranks[home]->program().kill();
+  stage.daemon(home).disk().roll_back(0);
+  stage.daemon(home).start();
+  stage.run_for(10s);
+  EXPECT_THAT(stage.members("ocean"), testing::Not(testing::Contains(home + 1)));
+}
+
 void lose_a_process_behind_a_long_log(uint32_t count) {
   Stage stage({.nodes = 3}, ocean_of(count));
   const std::vector<Process*> ranks = stage.attach_ranks(count);
@@ -154,6 +174,115 @@ TEST(SlowLinks, AHoldKeepsASleeperWhoseDaemonHasYetToFetchIt) {
   ASSERT_TRUE(stage.eventually([&] { return stage.daemon(home).node().directory().held(); }, 120s));
   stage.run_for(10s);
   EXPECT_THAT(stage.members("ocean"), testing::Contains(home + 1));
+}
+
+// Ten entries a second fill part of a daemon's link, which is then cut for a while. Returns how
+// many entries the daemon lacks 10 s later.
+uint64_t lag_after_an_outage(size_t rate, int sets, Duration outage) {
+  Stage stage({.nodes = 5, .settings = {.arp_wait = kArpRetry}}, ocean_of(5));
+  stage.attach_ranks(5);
+  stage.population.excuse_all();
+  Process& author = stage.observer(stage.coordinator());
+  const Machine slow = stage.leaves().at(0);
+  stage.cluster.network().set_inbound_rate(slow, rate);
+  int entries = 0;
+  const auto log_for = [&](Duration span) {
+    for (; span > 0s; span -= 100ms) {
+      stage.start(author, many_sets(fmt::format("{:03}", entries++), sets));
+      stage.run_for(100ms);
+    }
+  };
+  const auto lag = [&] {
+    return stage.cluster.ledger().last().value - stage.daemon(slow).status().commit.value;
+  };
+  log_for(2s);
+  EXPECT_LE(lag(), 1);
+  const Network::CutId cut = stage.cluster.isolate({slow});
+  log_for(outage);
+  stage.cluster.mend(cut);
+  log_for(10s);
+  return lag();
+}
+
+TEST(SlowLinks, ADaemonCatchesUpOverAHalfFullLink) {
+  EXPECT_LE(lag_after_an_outage(200'000, 150, 500ms), 1);
+}
+
+TEST(OpenFaults, DISABLED_AShortOutageOfAVerySlowLinkIsMadeUpFor) {
+  const uint64_t lag_left = lag_after_an_outage(25'000, 20, 500ms);
+  EXPECT_LT(lag_left, 10);
+}
+
+TEST(OpenFaults, DISABLED_AnOutageOfANearlyFullLinkIsMadeUpFor) {
+  const uint64_t lag_left = lag_after_an_outage(110'000, 150, 3s);
+  EXPECT_LT(lag_left, 10);
+}
+
+TEST(SlowLinks, ALaggardThatPullsIsSentNoEntryInAWave) {
+  Stage stage({.nodes = 3}, ocean_of(1));
+  Process& author = stage.observer(stage.coordinator());
+  const Machine slow = stage.leaves().at(0);
+  stage.kill_daemon(slow);
+  ASSERT_EQ(stage.publish(author, many_sets("s", 1000)).status, PSET_OK);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(10'000);
+  stage.daemon(slow).start();
+  stage.run_for(1s);
+  int pushes = 0;
+  stage.cluster.on_send = [&](const Message& message) {
+    pushes += std::holds_alternative<Down>(message.body) && topic_of(message);
+  };
+  ASSERT_EQ(stage.publish(author, create("ice")).status, PSET_OK);
+  EXPECT_EQ(pushes, 1);
+
+  stage.run_for(20s);
+  pushes = 0;
+  ASSERT_EQ(stage.publish(author, create("land")).status, PSET_OK);
+  EXPECT_EQ(pushes, 2);
+}
+
+// Short entries are logged faster than the long ones that it lacks can come.
+TEST(SlowLinks, ADaemonKeepsItsProcessWhileABacklogOfLongEntriesComes) {
+  Stage stage({.nodes = 3,
+               .settings = {.arp_wait = kArpRetry},
+               .compaction = {.period_bytes = size_t{1} << 30}},
+              ocean_of(3));
+  stage.attach_ranks(3);
+  Process& author = stage.observer(stage.coordinator());
+  const Machine home = stage.leaves().at(0);
+  stage.population.excuse_all();
+  stage.kill_daemon(home);
+  for (const char* prefix : {"a", "b", "c"})
+    ASSERT_EQ(stage.publish(author, many_sets(prefix, 3000)).status, PSET_OK);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(20'000);
+  stage.daemon(home).start();
+  for (int turn = 0; turn < 40; ++turn) {
+    stage.start(author, create(fmt::format("s{}", turn)));
+    stage.run_for(1s);
+  }
+  EXPECT_THAT(stage.members("ocean"), testing::Contains(home + 1));
+}
+
+// Until the queue first delivers, the next test's run looks just the same.
+TEST(SlowLinks, ANodeWhoseWayInHasAQueueOfSecondsKeepsItsProcess) {
+  Stage stage({.nodes = 7, .settings = {.arp_wait = kArpRetry}}, ocean_of(7));
+  stage.attach_ranks(7);
+  stage.run_for(3s);
+  stage.cluster.network().set_queue(stage.leaves().at(0), /*inbound=*/true, 3s);
+  stage.run_for(4s);
+  stage.cluster.mend_all();
+  stage.run_for(10s);
+  EXPECT_EQ(stage.version("ocean"), 1);
+}
+
+TEST(OpenFaults, DISABLED_ANodeThatCannotHearIsOutAsSoonAsASilentOne) {
+  Stage stage({.nodes = 7, .settings = {.arp_wait = kArpRetry}}, ocean_of(7));
+  stage.attach_ranks(7);
+  stage.run_for(3s);
+  stage.population.excuse_all();
+  const Machine deaf = stage.leaves().at(0);
+  stage.cluster.cut(stage.cluster.all_but({deaf}), {deaf}, /*both_ways=*/false);
+  stage.run_for(3s);
+  EXPECT_EQ(stage.version("ocean"), 2);
 }
 
 TEST(Overruns, ASuccessorIsGivenTheTimeThatTheWorkTookItsPredecessor) {
