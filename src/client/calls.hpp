@@ -51,7 +51,9 @@ struct Attachment {
 using AttachmentPointer = std::shared_ptr<Attachment>;
 
 // Attaches for the first time, or else rejoins as a spare.
-struct JoinCall {};
+struct JoinCall {
+  bool daemon_has_gone = false;  // though the client has yet to be told so
+};
 struct LeaveCall {};
 struct EndCall {
   End end;

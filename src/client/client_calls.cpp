@@ -122,7 +122,8 @@ void Client::begin_join(OpenCall& open) {
     if (!collectable) joining_[open.submission->request.id] = open.attachment;
   } else if (attachment.state != State::kOutside) {
     open.immediate = refusal(PSET_BAD_ARGUMENT, "an observer can't rejoin: it was never a member");
-  } else if (session_.stage != Session::Stage::kWelcomed) {
+  } else if (session_.stage != Session::Stage::kWelcomed ||
+             std::get<JoinCall>(open.call).daemon_has_gone) {
     early_observers_.push_back(open.attachment);
   } else {
     attachment.state = State::kObserving;

@@ -93,6 +93,9 @@ ProcessId DaemonLink::id_of(const Member& member) {
 
 CallId DaemonLink::begin(Time now, const Member& member, Call call, int64_t timeout_ms) {
   take_in(now);
+  // Only the keeper ends a connection, and it may not have run since the daemon's death.
+  if (auto* join = std::get_if<JoinCall>(&call))
+    join->daemon_has_gone = serving_ && endpoint_->hung_up();
   const Time deadline = deadline_after(now, timeout_ms);
   successor_due_ = std::min(successor_due_, now + std::min(kHandoverTime, (deadline - now) / 3));
   return client_.start(now, member.attachment, std::move(call), deadline);

@@ -28,6 +28,25 @@ LATE_SPARE = """
 int main() try { pset::Process::attach(); }
 catch (pset::Error& error) { return error.job_status(); }
 """
+# The library's thread stands still from before the daemon's death until the second attach is over.
+LATE_KEEPER = """
+#include <sys/epoll.h>
+std::atomic<bool> hold, held;
+extern "C" int epoll_wait(int set, epoll_event* events, int most, int ms) {
+  while (hold && gettid() != getpid()) held = true, usleep(1000);
+  return epoll_pwait(set, events, most, ms, nullptr);
+}
+int main() {
+  pset_options options = PSET_OPTIONS_INIT;
+  options.role = PSET_ROLE_OBSERVER;
+  pset_process *first, *second;
+  if (pset_attach(&options, PSET_FOREVER, &first) != PSET_OK) return 2;
+  for (hold = true; !held;) usleep(1000);
+  char told;
+  if (write(1, "held\\n", 5) < 0 || read(0, &told, 1) < 0) return 2;
+  _exit(pset_attach(&options, 100, &second) == PSET_OK);
+}
+"""
 DETACHED_IN_A_CHECK = """
 int main() {
   pset::Process me = pset::Process::attach();
@@ -208,6 +227,15 @@ def test_a_refusal_waits_for_no_other_thread(make_cluster):
     rank = cluster.start_rank(0, 0, compiled(cluster.folder, STALLED_THREAD, "-rdynamic"))
     eventually(lambda: cluster.version("world"))
     assert rank.wait(4) == 0
+
+
+def test_no_observer_attaches_to_a_dead_job_before_the_librarys_thread_has_run(make_cluster):
+    cluster = make_cluster().up(1, ONE)
+    rank = cluster.start_rank(0, 0, compiled(cluster.folder, LATE_KEEPER, "-rdynamic"), **PIPES)
+    assert rank.stdout.readline()
+    cluster.kill_daemon(0)
+    rank.stdin.close()
+    assert rank.wait(PATIENCE_S) == 0
 
 
 def test_a_process_lets_go_of_a_tether_whose_file_is_gone(make_cluster):
