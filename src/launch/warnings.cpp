@@ -35,6 +35,8 @@ void Warnings::give(const std::vector<pid_t>& processes, bool or_below,
   // A process that reports nothing, such as a static one, is taken at the word of /proc.
   const std::function<void(int, pid_t, Report::Kind)> offer = [&](int warning, pid_t pid,
                                                                   Report::Kind parents) {
+    // First, or a child could show a handler that it inherited after the look at its parent.
+    const Processes children = or_below ? children_of(pid, Threads::kFirst) : Processes();
     const ProcessState state = state_of(pid);
     catch_up();  // a handler is reported before it shows in /proc
     const auto told = handlers_.find({pid, warning});
@@ -44,8 +46,8 @@ void Warnings::give(const std::vector<pid_t>& processes, bool or_below,
     if (kind == kAwaitsSignal ||
         (kind == kOwnHandler && (state.caught >> (warning - 1) & 1) != 0)) {
       if (!state.dead && (warning == sent_ || kill(pid, warning) == 0)) recipients_[warning] = pid;
-    } else if (or_below) {
-      for (const pid_t child : children_of(pid, Threads::kFirst)) offer(warning, child, kind);
+    } else {
+      for (const pid_t child : children) offer(warning, child, kind);
     }
   };
   for (const auto& [warning, recipient] : recipients_) {
