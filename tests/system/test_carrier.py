@@ -11,6 +11,7 @@ from pathlib import Path
 import by_hand
 import pytest
 from by_hand import Job, host
+from harness import eventually
 from test_shortage import ran_in_own_network
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "independent"))
@@ -190,7 +191,7 @@ def test_a_node_follows_its_route_away_from_a_dead_interface(cabled, request):
         time.sleep(0.1)
         ip("rule delete priority 1")
     job.assert_unharmed()
-    assert "lost its carrier" in job.job.messages(job.node)
+    eventually(lambda: "lost its carrier" in job.job.messages(job.node))
 
 
 @pytest.mark.parametrize("flags, wait", [([], "0s"), (["--arp-wait", "300ms"], "300ms")])

@@ -121,6 +121,8 @@ def test_a_second_daemon_disturbs_neither_the_directory_nor_the_port(daemons):
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 def test_a_signal_ends_it_cleanly(daemons, number):
     daemon = daemons.start()
+    # Until its loop runs, a signal ends it at once, since its disk may hang.
+    eventually(lambda: '"error"' not in daemons.pset("status", "--json").stdout)
     daemon.send_signal(number)
     assert daemon.wait(PATIENCE_S) == 0
     assert set(os.listdir(daemons.folder / "a")) - {"_pset.tethers"} == {
@@ -163,7 +165,7 @@ def test_a_directory_belongs_to_one_address(daemons):
 
 
 def test_garbage_is_logged_once_and_stops_nothing(daemons):
-    daemons.start(metrics=METRICS)
+    daemon = daemons.start(metrics=METRICS)
     for _ in range(50):
         send_garbage()
     with socket.socket(socket.AF_UNIX) as admin:
@@ -172,8 +174,10 @@ def test_garbage_is_logged_once_and_stops_nothing(daemons):
         admin.shutdown(socket.SHUT_WR)
         assert b"malformed" in admin.recv(1000)
     assert metrics()["pset_refused_links_total"] == 50
-    assert daemons.log().count("does not speak pset's protocol") == 1
     assert daemons.init().returncode == 0
+    daemon.terminate()  # another thread writes its messages, so only its exit shows them all
+    assert daemon.wait(PATIENCE_S) == 0
+    assert daemons.log().count("does not speak pset's protocol") == 1
 
 
 def test_a_retired_node_is_not_counted_as_drained(daemons):

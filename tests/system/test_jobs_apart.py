@@ -78,7 +78,7 @@ def test_an_earlier_jobs_log_is_set_aside_and_comes_back(site, nodes, variables)
     first.kill(1)
     second = Job(site, nodes, **variables).begin()
     assert second.id != first.id and "ice" not in second.pset(1, "ls").stdout
-    assert 'was of job "41.0"' in second.messages(1)
+    eventually(lambda: 'was of job "41.0"' in second.messages(1))
     second.kill(*nodes)
     first.start(1)
     first.await_standing(1)
@@ -188,7 +188,7 @@ def test_a_name_that_is_gone_stops_no_start_and_no_restart(site):
     for node in job.nodes:
         job.start(node, listen=f"n{node}")
     job.init("--wait=1s")
-    assert 'cannot resolve "no..host"' in job.messages(1)
+    eventually(lambda: 'cannot resolve "no..host"' in job.messages(1))
     job.hosts = job.hosts.replace(host(2), "no..host")
     job.start(5)
     job.await_standing(5)

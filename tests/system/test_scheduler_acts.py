@@ -35,7 +35,9 @@ def test_warnings_for_the_program_do_not_end_a_daemon(job):
 
 def test_wait_outlasts_a_pause_with_or_without_its_daemon(job):
     job.kill(3)
-    waiters = [job.start_pset(node, "wait", SHORT_PATIENCE) for node in (1, 3, 1, 3)]
+    # Without the id, an end that beats the daemons' first answer passes for an earlier run's.
+    waiters = [job.start_pset(node, "wait", SHORT_PATIENCE, "--id", job.id)
+               for node in (1, 3, 1, 3)]
     signal_all(job.daemons.values(), signal.SIGSTOP)
     time.sleep(0.5)
     signal_all(waiters[2:], signal.SIGSTOP)
@@ -79,13 +81,12 @@ def test_wait_tells_when_the_job_cannot_go_on(job):
     eventually(lambda: "no quorum" in job.pset(1, "wait", "--stall=1ms").stderr)
 
 
-def test_a_daemon_that_is_started_to_ignore_sigterm_does(job):
+def test_a_daemon_that_is_started_to_ignore_sigterm_does(job, monkeypatch):
     job.kill(3)
-    usual = signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    try:
-        daemon = job.start(3)
-    finally:
-        signal.signal(signal.SIGTERM, usual)
+    start = job.cluster.start
+    monkeypatch.setattr(job.cluster, "start", lambda command, **options: start(
+        ["env", "--ignore-signal=TERM", *command], **options))
+    daemon = job.start(3)
     daemon.terminate()
     job.await_standing(3)
     end_through(job, 3)

@@ -138,7 +138,8 @@ def test_a_damaged_archive_is_refilled_for_whoever_reads_it(make_cluster, restar
     if restarts:
         cluster.restart_daemon(2)
         eventually(lambda: cluster.status(2)["good_standing"])
-        assert "mended 2 of the archive's blocks" in (cluster.node(2) / "psetd.log").read_text()
+        messages = cluster.node(2) / "psetd.log"
+        eventually(lambda: "mended 2 of the archive's blocks" in messages.read_text())
     assert cluster.pset("log", node=2).returncode == 0
 
 

@@ -1,5 +1,6 @@
 """What a rank leaves running has --linger, unless it is the program or has detached."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -188,5 +189,6 @@ def test_a_program_in_its_own_group_goes_when_all_of_pset_is_killed_at_once(make
     ours = [launcher.pid, os.getpgid(warden), warden]
     for number in signal.SIGSTOP, signal.SIGKILL:
         for pid in ours:
-            os.kill(pid, number)
+            with contextlib.suppress(ProcessLookupError):  # the warden dies with its parent
+                os.kill(pid, number)
     eventually(lambda: not is_running(program), 10)

@@ -151,15 +151,17 @@ def test_a_failed_rank_costs_no_other_its_results(job, how):
 @pytest.mark.parametrize("afterwards", ["true", "sleep 1"])
 def test_a_death_that_a_wrapper_passes_on_costs_no_other_wrapper_its_work(job, afterwards):
     start_behind(job, f"""sh -c '[ $PSET_WORLD_RANK != 2 ] || echo victim $$; exec "$@"' sh "$@" ||
-                          exit; [ $PSET_WORLD_RANK != 0 ] || {afterwards}; echo wrapped up""",
-                 ranks=8)
+                          exit; [ $PSET_WORLD_RANK != 0 ] || {afterwards}
+                          echo wrapped up $PSET_WORLD_RANK""", ranks=8)
     job.await_lines("in coupled@1", 6)
     os.kill(int(job.await_lines(r"victim (\d+)")[0][1]), signal.SIGKILL)
     job.await_lines("in coupled@[2-9]", 6)
     job.await_spares()
     job.pset("end")
     assert job.await_exit() == 0
-    assert job.find("results written") and len(job.find("wrapped up")) == 8
+    assert job.find("results written")
+    # The victim's neighbour may see its eviction, and exit before it is killed.
+    assert sorted(line[1] for line in job.find(r"wrapped up (?!3$)(\d+)")) == list("01456789")
 
 
 @pytest.mark.parametrize("how", ["all", "open"])

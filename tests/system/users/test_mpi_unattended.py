@@ -119,7 +119,7 @@ def test_an_abort_after_the_loss_of_the_nodes_files_is_a_crash(start):
     link, = (job.folder / "state/node1").glob("launch-*")
     shutil.rmtree(link.resolve(), ignore_errors=True)
     (job.folder / "abort").touch()
-    assert moved_in(job, 2) == [2, 3]
+    assert moved_in(job, "[23]") == [2, 3]  # a renewal may be logged before the crash
 
 
 def test_a_wait_for_spares_is_no_hang(start):

@@ -3,11 +3,12 @@ import copy
 import itertools
 import re
 import select
-import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import ROOT
+from harness import PATIENCE_S, ROOT
 
 import pset
 
@@ -151,17 +152,18 @@ def test_an_exception_is_a_crash_and_a_normal_exit_is_not(attach):
     assert len(set(await_version(watcher, "ocean", 3)) & set(spares)) == 1
 
 
-def test_a_signal_interrupts_a_wait(attach):
-    a = attach()
-    create(a, "ocean", [a, attach()])
-    previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
-    try:
-        with pytest.raises(KeyboardInterrupt):
-            signal.setitimer(signal.ITIMER_REAL, 0.05)
-            a.rebuild("ocean")
-    finally:
-        signal.setitimer(signal.ITIMER_REAL, 0)
-        signal.signal(signal.SIGALRM, previous)
+def test_a_signal_interrupts_a_wait(daemon):
+    """In a process of its own, since a worker of pytest may run tests outside its main thread."""
+    subprocess.run([sys.executable, "-c", """import pset, signal, sys
+a, b = (pset.attach(sys.argv[1], rank=rank, timeout=60) for rank in (0, 1))
+a.publish(pset.Change().create("ocean", [a.id, b.id]))
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+try:
+    signal.setitimer(signal.ITIMER_REAL, 0.05)
+    a.rebuild("ocean")
+except KeyboardInterrupt:
+    sys.exit()
+sys.exit("it was not interrupted")""", daemon], check=True, timeout=PATIENCE_S)
 
 
 def test_rejoining_and_ending(attach):
