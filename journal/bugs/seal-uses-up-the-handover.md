@@ -5,5 +5,4 @@
 - **Fix.** Each has a `--grace` of its own.
 - **Cost.** Such a launcher can stay one `--grace` longer.
 - **Test.** `test_a_seal_that_is_never_committed_leaves_time_for_the_handover`.
-- **Left.** Copies that no spare has fetched by then are lost.
-  The first `--grace` is used in full if the other ranks never seal: nothing shows that they won't.
+- **Left.** The first `--grace` is used in full if the other ranks never seal: nothing shows that they won't.

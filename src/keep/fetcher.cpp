@@ -25,6 +25,15 @@ void Fetcher::surveyed(const std::vector<Peer>& peers) {
     outsider.to_ask = !outsider.held && !questions_.contains(peer.address);
     outsiders_->emplace(peer.address, std::move(outsider));
   }
+  // A launcher that has gone may have deposited its parts with one that had already answered.
+  const bool has_one_gone = std::ranges::any_of(before, [&](const auto& old) {
+    const auto found = outsiders_->find(old.first);
+    return old.second.absences < kSurveysUntilGone &&
+           (found == outsiders_->end() || found->second.absences >= kSurveysUntilGone);
+  });
+  for (auto& [address, outsider] : *outsiders_) {
+    if (has_one_gone && outsider.held) outsider = {.live = outsider.live, .to_ask = true};
+  }
 }
 
 void Fetcher::answered(Address peer, const Result<Runs>& held) {

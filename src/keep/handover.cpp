@@ -1,5 +1,6 @@
 #include "keep/handover.hpp"
 
+#include "keep/deposits.hpp"
 #include "keep/transfer.hpp"
 #include "local/admin.hpp"
 
@@ -8,6 +9,8 @@ namespace {
 
 constexpr size_t kOthersAtOnce = 16;
 constexpr Duration kRosterInterval = std::chrono::seconds(5);
+// Before each round of deposits. The others' answers, or a new world, often make it needless.
+constexpr Duration kDepositPause = std::chrono::milliseconds(300);
 
 bool is_refusal(const Error& error) {
   return error.message.ends_with(std::make_error_code(std::errc::connection_refused).message());
@@ -58,6 +61,13 @@ bool Handover::is_awaited() {
     const admin::Seat& seat = roster[next_seat_++ % roster.size()];
     if (seat.keeper && stays(seat)) start_asking(*seat.keeper, id);
   }
+  if (awaited && in_touch && !status_->world.current) {
+    std::vector<Address> stayers;
+    for (const admin::Seat& seat : roster) {
+      if (seat.keeper && stays(seat)) stayers.push_back(*seat.keeper);
+    }
+    start_deposits(stayers, id);
+  }
   // A commit on another thread may just have dropped the parts that we looked for.
   return awaited || store_.committed() > id;
 }
@@ -81,13 +91,46 @@ CheckpointId Handover::checkpoint_to_keep(bool in_touch) const {
   return std::max(store_.committed(), holdings.begin()->first.id);
 }
 
+Runs Handover::unsafe_ranks(CheckpointId id) const {
+  Runs ranks;
+  for_each_number(store_.ranks_of(id), [&](uint32_t rank) {
+    if (!safe_.contains({id, rank})) append(ranks, rank);
+  });
+  return ranks;
+}
+
+// The rank picks the first to be tried, so that two leavers give a part to the same launcher.
+void Handover::start_deposits(const std::vector<Address>& stayers, CheckpointId id) {
+  if (depositing_ > 0) return;
+  if (!deposits_due_) deposits_due_ = current_time() + kDepositPause;
+  if (current_time() < *deposits_due_) return;
+  deposits_due_.reset();
+  const std::vector<uint32_t> ranks = expand(unsafe_ranks(id));
+  const size_t tried = kOthersAtOnce * deposit_rounds_++;
+  depositing_ = kStreams;
+  for (size_t stream = 0; stream < kStreams; ++stream) {
+    threads_.spawn([=, this] {
+      for (size_t at = stream; at < ranks.size(); at += kStreams)
+        deposit_with_one_of(stayers, ranks[at] + tried, {id, ranks[at]});
+      --depositing_;
+    });
+  }
+}
+
+// The part is safe only once that launcher has been asked, and is not leaving itself.
+void Handover::deposit_with_one_of(const std::vector<Address>& stayers, size_t first,
+                                   const Part& part) {
+  for (size_t count = 0; count < std::min(stayers.size(), kOthersAtOnce); ++count) {
+    const Address peer = stayers[(first + count) % stayers.size()];
+    if (deposit(settings_.identity, peer, store_, part, threads_.stop_descriptor()))
+      return store_.note_peer(part, peer);
+  }
+}
+
 // A launcher says that it is leaving before it asks, so no two count on each other.
 void Handover::start_asking(Address peer, CheckpointId id) {
   if (!asking_.insert(peer).second) return;
-  List list{id};
-  for_each_number(store_.ranks_of(id), [&](uint32_t rank) {
-    if (!safe_.contains({id, rank})) append(list.verify, rank);
-  });
+  const List list{id, unsafe_ranks(id)};
   threads_.spawn([=, this] {
     const Result<Held> held = ask(settings_.identity, peer, list, threads_.stop_descriptor());
     const std::lock_guard lock(mutex_);

@@ -1,4 +1,5 @@
 // Tells a launcher that is leaving whether it would take the last copy of some part along.
+// While no world runs that would fetch such parts, it gives them to launchers that stay.
 #pragma once
 
 #include "keep/settings.hpp"
@@ -23,8 +24,11 @@ class Handover {
  private:
   [[nodiscard]] bool have_daemons_gone(const admin::Status& status);
   [[nodiscard]] CheckpointId checkpoint_to_keep(bool in_touch) const;
-  // It needs the lock.
+  void deposit_with_one_of(const std::vector<Address>& stayers, size_t first, const Part& part);
+  // These need the lock.
+  [[nodiscard]] Runs unsafe_ranks(CheckpointId id) const;
   void start_asking(Address peer, CheckpointId id);
+  void start_deposits(const std::vector<Address>& stayers, CheckpointId id);
 
   const Settings& settings_;
   Store& store_;
@@ -36,6 +40,9 @@ class Handover {
   std::set<Address> asking_;
   std::set<Address> gone_;  // they are leaving, or listen no more
   std::set<Part> safe_;
+  std::optional<Time> deposits_due_;
+  size_t deposit_rounds_ = 0;
+  std::atomic<size_t> depositing_ = 0;  // threads
   Threads threads_;
 };
 

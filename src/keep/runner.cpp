@@ -403,12 +403,7 @@ Result<Checksum> Runner::put(const Copy& copy, std::optional<Checksum> known) co
   if (!copy.to) return checksum_folder(folder);
   const Put request{set_.version, copy.part, copy.verdict, store_.find(copy.part).roles};
   return naming(*copy.to, call(*copy.to, request).and_then([&](Link link) {
-    return send_folder(link, folder, known).and_then([&](Checksum checksum) {
-      return link.receive_as<Receipt>().and_then([&](const Receipt& receipt) -> Result<Checksum> {
-        if (receipt.failure.empty()) return checksum;
-        return fail(PSET_SYSTEM_ERROR, "{}", receipt.failure);
-      });
-    });
+    return deliver_folder(link, folder, known);
   }));
 }
 

@@ -14,7 +14,7 @@ class Server {
   // Callers that have yet to show the key. They take no thread, and make room as at a daemon.
   static constexpr size_t kMostUnproven = 256;
 
-  // Takes a Put or a Message, on the thread of its link.
+  // Takes a Put, a Message or a Deposit, on the thread of its link.
   using WorldHandler = std::function<void(Link&, const Request&)>;
 
   // `identity` has the address of `listener`.

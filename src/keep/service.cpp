@@ -1,6 +1,7 @@
 #include "keep/service.hpp"
 
 #include "base/address.hpp"
+#include "keep/deposits.hpp"
 #include "keep/handover.hpp"
 #include "keep/runner.hpp"
 #include "keep/server.hpp"
@@ -10,9 +11,10 @@ namespace pset::keep {
 // Time in which the job was suspended counts against nobody.
 constexpr Duration kLongestTick = std::chrono::milliseconds(500);
 
-Service::Service(Settings settings, std::filesystem::path root)
+Service::Service(Settings settings, std::filesystem::path root, uint32_t slots)
     : settings_(std::move(settings)),
       store_(std::make_unique<Store>(std::move(root))),
+      deposits_(std::make_unique<Deposits>(*store_, slots, settings_.limit_bytes)),
       handover_(std::make_unique<Handover>(settings_, *store_)) {}
 
 Service::~Service() {
@@ -28,6 +30,8 @@ Result<> Service::open() {
     settings_.identity.address = listener.address;
     server_ = std::make_unique<Server>(settings_.identity, std::move(listener.socket), *store_,
                                        [this](Link& link, const Request& request) {
+                                         if (const auto* offered = std::get_if<Deposit>(&request))
+                                           return deposits_->serve(link, *offered);
                                          if (const auto runner = present())
                                            runner->serve_peer(link, request);
                                        });
@@ -41,6 +45,7 @@ Result<> Service::open() {
 
 Result<> Service::begin(const SetName& set, uint32_t size, Cast cast) {
   end();
+  deposits_->set_open(false);
   version_ = set.version;
   World world{
       .set = set, .size = size, .address = settings_.identity.address, .rack = settings_.rack};
@@ -60,6 +65,7 @@ std::shared_ptr<Runner> Service::present() const {
 
 void Service::end() {
   if (!runners_.empty()) runners_.back()->stop();
+  deposits_->set_open(true);
 }
 
 void Service::gathered(const std::vector<std::string_view>& parts) {
@@ -71,7 +77,10 @@ int Service::descriptor() const { return runners_.empty() ? -1 : runners_.back()
 News Service::take_news(Time now) {
   const Duration elapsed = std::min(now - std::exchange(served_, now), kLongestTick);
   if (server_) server_->reap();
-  if (runners_.empty()) return {};
+  if (runners_.empty()) {
+    if (!store_->holdings().empty()) handover_->note_roster(now, false);
+    return {};
+  }
   {
     const std::lock_guard lock(mutex_);
     runners_.remove_if(
@@ -99,8 +108,8 @@ std::optional<int64_t> Service::unsettled() const {
 }
 
 bool Service::holds_last_copy() {
-  if (runners_.empty()) return false;
-  server_->note_leaving();
+  if (server_) server_->note_leaving();
+  if (runners_.empty() && store_->holdings().empty()) return false;
   return handover_->is_awaited();
 }
 

@@ -34,6 +34,7 @@ struct Cast {
   std::function<Role(uint32_t rank)> latest;  // for any thread
 };
 
+class Deposits;
 class Handover;
 class Runner;
 class Server;
@@ -42,7 +43,7 @@ class Store;
 class Service {
  public:
   // `root` is a folder in memory, which goes with the service.
-  Service(Settings settings, std::filesystem::path root);
+  Service(Settings settings, std::filesystem::path root, uint32_t slots);
   ~Service();
   // Begins to listen, and tells the log where. Call it first.
   [[nodiscard]] Result<> open();
@@ -72,6 +73,7 @@ class Service {
 
   Settings settings_;
   std::unique_ptr<Store> store_;
+  std::unique_ptr<Deposits> deposits_;
   mutable std::mutex mutex_;  // for changes of the next, which the server reads
   // The last is the present world's. The others wait for their threads to end.
   std::list<std::shared_ptr<Runner>> runners_;

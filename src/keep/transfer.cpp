@@ -35,6 +35,16 @@ Result<Checksum> send_folder(Link& link, const std::filesystem::path& folder,
   });
 }
 
+Result<Checksum> deliver_folder(Link& link, const std::filesystem::path& folder,
+                                std::optional<Checksum> known) {
+  return send_folder(link, folder, known).and_then([&](Checksum checksum) {
+    return link.receive_as<Receipt>().and_then([&](const Receipt& receipt) -> Result<Checksum> {
+      if (receipt.failure.empty()) return checksum;
+      return fail(PSET_SYSTEM_ERROR, "{}", receipt.failure);
+    });
+  });
+}
+
 Result<Checksum> receive_folder(Link& link, const std::filesystem::path& folder) {
   bool broken = false;
   Result<Checksum> found = write_folder(folder, [&] {

@@ -31,7 +31,20 @@ struct List {
   PSET_FIELDS(id, verify)
 };
 
-using Request = std::variant<Put, Get, Message, List>;
+// Of a committed part. The caller gets a Demand, and if the part is wanted goes on as for a Put.
+struct Deposit {
+  Part part;
+  std::vector<Role> roles;
+  PSET_FIELDS(part, roles)
+};
+
+using Request = std::variant<Put, Get, Message, List, Deposit>;
+
+struct Demand {
+  bool held = false;  // already
+  bool wanted = false;
+  PSET_FIELDS(held, wanted)
+};
 
 struct Offer {
   bool found = false;
@@ -59,6 +72,9 @@ struct Receipt {
 // With `known`, files that have changed since it was taken are refused at both ends.
 [[nodiscard]] Result<Checksum> send_folder(Link& link, const std::filesystem::path& folder,
                                            std::optional<Checksum> known);
+// The same, and then it waits for a Receipt.
+[[nodiscard]] Result<Checksum> deliver_folder(Link& link, const std::filesystem::path& folder,
+                                              std::optional<Checksum> known);
 // After a failure, `folder` may hold anything.
 [[nodiscard]] Result<Checksum> receive_folder(Link& link, const std::filesystem::path& folder);
 

@@ -26,7 +26,7 @@ Keeper::Keeper(const Plan& plan, std::filesystem::path root, Output& output,
       root_(std::move(root)),
       output_(output),
       events_(events),
-      service_(*plan.keep, root_) {
+      service_(*plan.keep, root_, plan.slots) {
   if (const Result<> opened = service_.open(); !opened)
     events_.emplace_back(Unfit{opened.error().message});
 }

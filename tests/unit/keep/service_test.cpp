@@ -19,7 +19,7 @@ TEST(KeepService, TakesNoWordFromADaemonThatIsBehindTheWorldsMeeting) {
   const Descriptor daemon = must(listen_at(scratch.path(), admin::kSocketName));
   create_directory(scratch.path() / "kept");
   Service service({.dir = scratch.path(), .identity = {make_address(0x7f000001, 1)}},
-                  scratch.path() / "kept");
+                  scratch.path() / "kept", 1);
   must(service.open());
   must(service.begin({"all", Version(2)}, 1, {.at_start = {{0, Role()}}}));
 
