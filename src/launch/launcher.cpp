@@ -14,6 +14,7 @@
 #include "launch/gate.hpp"
 #include "launch/in_place.hpp"
 #include "launch/interfaces.hpp"
+#include "launch/joint_exit.hpp"
 #include "launch/open_files.hpp"
 #include "launch/peer_watch.hpp"
 #include "launch/root_port.hpp"
@@ -29,6 +30,8 @@ constexpr std::string_view kStranded =
 
 // A node that is out of touch would never hear of a hold's release.
 constexpr int kPatiencesOfAHold = 60;
+
+bool asks_to_leave(int signal) { return !is_warning(signal) && signal != SIGTSTP; }
 
 void report_loss(const Output& output, SupervisorLink& supervision) {
   if (std::string why = output.loss(); !why.empty())
@@ -48,7 +51,8 @@ class Launcher {
         leavers_(plan, scratch, supervision),
         crew_(plan, scratch, output, input, leavers_, events_),
         gate_(plan, scratch, output, events_),
-        peers_(plan) {}
+        peers_(plan),
+        joint_exit_(plan) {}
 
   // As processes were told, if the job has ended.
   [[nodiscard]] std::optional<int> ended_with() const { return ended_with_; }
@@ -109,8 +113,8 @@ class Launcher {
     bool is_interrupted = false;
     const auto stay_while = [&](auto holds) {
       const Time deadline = current_time() + plan_.policy.grace;
-      while (keeper && !is_interrupted && current_time() < deadline && holds()) {
-        std::ignore = keeper->serve(current_time());
+      while (!is_interrupted && current_time() < deadline && holds()) {
+        if (keeper) std::ignore = keeper->serve(current_time());
         leavers_.serve(current_time());
         idle();
         for (const Event& event : std::exchange(events_, {})) {
@@ -120,11 +124,26 @@ class Launcher {
       }
     };
     if (quit.orderly) {
-      stay_while([&] { return keeper->unsettled() && supervision_.notice().world.current; });
+      joint_exit_.note_ranks_gone();
+      stay_while([&] {
+        return (keeper && keeper->unsettled() && supervision_.notice().world.current) ||
+               (!quit.job_over && may_others_be_saving());
+      });
       membership_->leave();
     }
     if (keeper) membership_.reset();
-    stay_while([&] { return keeper->holds_last_copy(); });
+    stay_while([&] { return keeper && keeper->holds_last_copy(); });
+  }
+
+  // A node that can't be heard for the process timeout loses its slots anyway.
+  [[nodiscard]] bool may_others_be_saving() const {
+    return joint_exit_.awaits_others(current_time()) && !supervision_.notice().ended &&
+           !is_over(machine_.world().set) && supervision_.out_of_touch_for() < plan_.frozen_limit;
+  }
+
+  [[nodiscard]] bool is_over(const SetName& world) const {
+    const WorldState& logged = supervision_.notice().world;
+    return logged.set == world ? !logged.current : logged.set.version > world.version;
   }
 
   void await_leavers() {
@@ -185,10 +204,7 @@ class Launcher {
       if (const Result<> begun = keeper ? keeper->begin(rebuilt_) : Result<>(); !begun)
         events_.emplace_back(Unfit{begun.error().message});
     }
-    const WorldState& logged = supervision_.notice().world;
-    const bool is_over =
-        logged.set == rebuilt_.set ? !logged.current : logged.set.version > rebuilt_.set.version;
-    if (keeper && is_over) keeper->end();
+    if (keeper && is_over(rebuilt_.set)) keeper->end();
   }
 
   void watch_over(const World& world) {
@@ -211,6 +227,9 @@ class Launcher {
     bool acted = false;
     for (; !events_.empty() && !quit_; events_.pop_front()) {
       if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
+      if (const auto* signalled = std::get_if<Signalled>(&events_.front());
+          signalled && !ended_with_ && asks_to_leave(signalled->signal))
+        joint_exit_.note_signal(current_time(), signalled->signal, machine_.world());
       const HandedCrashes& handed = supervision_.notice().world.handed;
       if (auto* met = std::get_if<Met>(&events_.front());
           met && met->world.restarts == handed.restarts)
@@ -290,6 +309,7 @@ class Launcher {
   void watch(Poller& poller) {
     leavers_.watch(poller);
     bystander_.watch(poller);
+    joint_exit_.watch(poller);
     poller.add(signals_.get(), [this] { take_signals(); });
     poller.add(supervision_.descriptor(), [] {});
   }
@@ -316,6 +336,7 @@ class Launcher {
   World rebuilt_;  // in place, the last that our ranks have met on
   std::optional<Watchdog> watchdog_;
   PeerWatch peers_;
+  JointExit joint_exit_;
   Interfaces interfaces_;
   Bystander bystander_;
   std::set<int> owed_to_crew_;  // signals, until the bystander has told who else had them

@@ -103,6 +103,7 @@ def test_a_launcher_that_leaves_while_rounds_are_slow_is_no_fault(start_world):
         os.kill(daemon, signal.SIGSTOP)
     os.kill(world.launcher_pid(1), signal.SIGTERM)
     eventually(lambda: not is_running(first[2]["pid"]))
+    os.kill(world.launcher_pid(1), signal.SIGINT)  # so it does not wait for the others' signals
     time.sleep(2)
     for daemon in others:
         os.kill(daemon, signal.SIGCONT)

@@ -372,6 +372,7 @@ def test_the_last_barrier_outlasts_a_cut_during_which_the_other_launchers_leave(
     filter_packets(world, (0, 1), "drop")
     (world.cluster.folder / "go").touch()
     eventually(lambda: world.output.read_text().count("passed") == 4)
+    send(map(world.launcher_pid, range(2)), signal.SIGINT)  # or they would stay for node 2's ranks
     eventually(lambda: world.cluster.version("coupled") > 1)
     subprocess.run(["nft", "flush", "ruleset"], check=True)
     filter_packets(world, (0, 1), "reject with tcp reset")  # so TCP does not bring the result

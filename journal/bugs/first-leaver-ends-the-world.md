@@ -1,0 +1,13 @@
+# The first signalled node to leave cost the others their last checkpoint
+
+- **Found by** a model tester, at `scancel` of a program in which only rank 0 saves. If SIGTERM reached rank 0's node 300 ms late,
+  6 of 6 checkpoints were never written. Where one was written, `pset checkpoint` could fail with "no longer current".
+- **Cause.** A launcher left as soon as its own ranks were gone, which makes a new version. Launchers that had had no signal then killed their ranks,
+  and the log takes no commit from an old version.
+- **Fix.** `JointExit`: a signalled launcher keeps its slots through two fences, "all are signalled" and "all ranks are gone".
+  The first gets the node timeout, and the second `--grace`. A new version, the job's end or a second SIGINT ends the wait, so no fault's repair is later.
+- **Cost.** A node that is signalled alone leaves no sooner than one node timeout after its signal. If all are, each stays for the slowest.
+- **Test.** `test_ranks_that_are_signalled_last_write_and_commit_their_checkpoint`. The tester's script now loses 0 of 6.
+  Two tests that need an early leaver now send it a SIGINT: `test_the_last_barrier_outlasts_a_cut_during_which_the_other_launchers_leave`
+  and `test_a_launcher_that_leaves_while_rounds_are_slow_is_no_fault`.
+- **Left.** A signal that is later than the node timeout can't be told from none. With the MPI library the ranks are the members, so their own exit ends the world.

@@ -1,0 +1,38 @@
+// Keeps a signalled launcher in its world while other nodes' ranks may be saving their state.
+//
+// A launcher that leaves ends the world: launchers that have had no signal kill their ranks, and no
+// checkpoint can be committed. So launchers pass two fences first: one when they are signalled, and
+// one when their ranks are gone. If the first does not hold within the node timeout, the signal was
+// not for everybody.
+#pragma once
+
+#include "fence/client.hpp"
+#include "launch/plan.hpp"
+#include "launch/poller.hpp"
+
+namespace pset::launch {
+
+class JointExit {
+ public:
+  explicit JointExit(const Plan& plan) : plan_(plan) {}
+
+  // For each signal that asks the launcher to leave. A later SIGINT ends the wait.
+  void note_signal(Time now, int signal, const World& world);
+  void note_ranks_gone();
+  void watch(Poller& poller);
+
+  [[nodiscard]] bool awaits_others(Time now) const { return fence_ && now < deadline_; }
+
+ private:
+  void enter_fence();
+  void take_result(Time now);
+
+  const Plan& plan_;
+  std::optional<fence::Client> fence_;  // until the second has held, or either has failed
+  Time deadline_;
+  bool is_signalled_ = false;
+  bool are_all_signalled_ = false;
+  bool are_ranks_gone_ = false;
+};
+
+}  // namespace pset::launch
