@@ -1,6 +1,7 @@
 """pset launch, with shell scripts for ranks."""
 
 import os
+import re
 import resource
 import signal
 import socket
@@ -92,6 +93,7 @@ def test_lines_that_wait_for_the_reader_keep_their_label_when_a_slots_rank_chang
                              "sh", "-c", script)
     second = cluster.folder / "rank1.0"
     pid = int(eventually(lambda: second.exists() and second.read_text()))
+    eventually(lambda: re.search(r"wchar: \d{4}", Path(f"/proc/{pid}/io").read_text()))
     eventually(lambda: stat_fields(pid)[0] == "S")
     cluster.json("publish", "remove", "all", "all/0")
     eventually((cluster.folder / "rank0.1").exists)
