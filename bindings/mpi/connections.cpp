@@ -72,6 +72,7 @@ auto& by_rank = lasting<std::unordered_map<int, std::vector<Connection*>>>();
 auto& closing = lasting<std::unordered_multiset<Connection*>>();  // `socket` may be another's
 auto& disconnected = lasting<std::vector<Connection*>>();
 auto& of_failed_ranks = lasting<std::unordered_set<Connection*>>();
+std::atomic<uint64_t> fragments_in = 0;
 thread_local const void* last_closed = nullptr;
 thread_local const void* sending_to = nullptr;  // an endpoint
 thread_local bool is_writing = false;
@@ -100,6 +101,8 @@ int unanswered_tries(Connection* connection) {
 }
 
 }  // namespace
+
+uint64_t fragments_received() { return fragments_in; }
 
 void doubt_silent_connections(const std::vector<int>& members) {
   const std::scoped_lock lock(mutex);
@@ -255,6 +258,13 @@ bool mca_btl_tcp_frag_send(void* fragment, int socket) {
   is_writing = true;
   const bool is_whole = write(fragment, socket);
   is_writing = false;
+  return is_whole;
+}
+
+bool mca_btl_tcp_frag_recv(void* fragment, int socket) {
+  static const auto read = original(mca_btl_tcp_frag_recv, __func__);
+  const bool is_whole = read(fragment, socket);
+  if (is_whole) ++fragments_in;
   return is_whole;
 }
 

@@ -2,6 +2,7 @@
 // get buffers that the program has taken back; a silent one would keep its socket open for ever.
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include "deadline.hpp"
@@ -17,6 +18,9 @@ void disconnect(int rank);
 bool is_closed_for_good(void* endpoint);
 // Frees the buffers that Open MPI leaves on the closed connections of those ranks.
 void free_closed_connections();
+
+// Over TCP. Nothing else shows that a long one-sided transfer is moving.
+uint64_t fragments_received();
 
 // These ranks have just met with us, so they live, and their nodes and ours are on the network. A
 // connection to one of them that is silent now, and stays so at TCP's next try, is therefore

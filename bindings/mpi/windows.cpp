@@ -5,6 +5,7 @@
 #include <mutex>
 #include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "connections.hpp"
 #include "derived.hpp"
@@ -41,16 +42,15 @@ struct Operations {
 
 struct Window {
   std::shared_ptr<Generation> generation;
-  size_t earlier_failures = failed_ranks().size();
+  MPI_Comm comm = MPI_COMM_NULL;  // Open MPI's own for this window
   std::atomic<bool> is_damaged = false;
   std::atomic<size_t> open_transfers = 0;  // their ends may write to a caller's stack
-  std::atomic<unsigned> idle_polls = 0;    // since a death, and since the last transfer
+  std::atomic<unsigned> idle_polls = 0;    // since the revocation, and since the last transfer
   std::atomic<bool> is_abandoned = false;  // in mid-call, so no other may follow
+  std::atomic<bool> is_retired = false;    // by a rebuild, so no peer's transfer can reach it
 
-  // From then on a lock may be a dead rank's, and a transfer may have been cut short.
-  bool has_met_death() const {
-    return generation->is_revoked() && !failed_ranks(earlier_failures).empty();
-  }
+  // From then on a lock may be held for good, and no transfer begins.
+  bool is_revoked() const { return generation->is_revoked(); }
 };
 
 struct Transfer {
@@ -68,6 +68,7 @@ struct Transfer {
 std::mutex mutex;
 auto& windows = lasting<std::unordered_map<void*, std::shared_ptr<Window>>>();  // and by channel
 auto& transfers = lasting<std::unordered_set<Transfer*>>();
+auto& freed_early = lasting<std::vector<MPI_Win>>();  // by the program, but not yet retired
 Operations real;
 std::atomic<int> finishing = 0;  // transfers, each of which may begin another
 std::atomic<bool> has_channels = false;
@@ -104,7 +105,7 @@ int begin(void* channel, void* endpoint, void* local, uint64_t remote, void* loc
   const std::shared_ptr<Window> window = windows.at(channel);
   size_t bytes = (flags & kIs32Bits) != 0 ? 4 : 8;  // of an atomic's result
   if constexpr (sizeof...(Middle) == 1) bytes = (middle, ...);
-  const bool is_in_vain = window->is_damaged || window->has_met_death();
+  const bool is_in_vain = window->is_damaged || window->is_revoked();
   auto* const transfer =
       new Transfer{window, endpoint, local, local_key, kGets ? bytes : 0, complete, context, data};
   transfers.insert(transfer);
@@ -132,7 +133,7 @@ Transfer* claim_cut_transfer() {
   const std::scoped_lock lock(mutex);
   const auto found = std::ranges::find_if(transfers, [](const Transfer* transfer) {
     return transfer->is_unsent ||
-           (transfer->window->generation->is_revoked() && is_closed_for_good(transfer->endpoint));
+           (transfer->window->is_revoked() && is_closed_for_good(transfer->endpoint));
   });
   return found == transfers.end() ? nullptr : transfers.extract(found).value();
 }
@@ -159,7 +160,7 @@ std::shared_ptr<Window> window_of(MPI_Win handle) {
   return found == windows.end() ? nullptr : found->second;
 }
 
-// Open MPI spins on memory that a dead rank will never write, and has no way out but its polls.
+// Open MPI spins on memory that a peer will never write, and has no way out but its polls.
 template <typename Call>
 int synchronize(MPI_Win handle, Call call) {
   const std::shared_ptr<Window> window = window_of(handle);
@@ -202,6 +203,20 @@ int outwait_transfers(MPI_Win handle, int error) {
   return error;
 }
 
+// Whether all its ranks have come to free it, with their transfers done. Open MPI's own barrier
+// ignores a failure.
+bool agree_to_free(Window& window) {
+  while (window.open_transfers > 0 && !window.is_revoked()) opal_progress();
+  if (window.is_revoked()) return false;
+  PMPI_Comm_set_errhandler(window.comm, MPI_ERRORS_RETURN);
+  return PMPI_Barrier(window.comm) == MPI_SUCCESS;
+}
+
+int free_now(MPI_Win handle) {
+  static const auto free = original(free_now, "ompi_win_free");
+  return free(handle);
+}
+
 void forget(void* key) {
   const std::scoped_lock lock(mutex);
   windows.erase(key);
@@ -212,8 +227,16 @@ void forget(void* key) {
 bool is_any_window_transfer_open() {
   const std::scoped_lock lock(mutex);
   return finishing > 0 || std::ranges::any_of(transfers, [](const Transfer* transfer) {
-           return transfer->window->generation->is_revoked();
+           return transfer->window->is_revoked();
          });
+}
+
+void retire_revoked_windows() {
+  std::unique_lock lock(mutex);
+  for (const auto& [key, window] : windows) window->is_retired = window->is_revoked();
+  const std::vector<MPI_Win> handles = std::exchange(freed_early, {});
+  lock.unlock();
+  for (MPI_Win handle : handles) free_now(handle);
 }
 
 void prepare_for_windows() {
@@ -227,7 +250,7 @@ int poll_or_leave_window(int (*poll)()) {
   Window* const window = std::exchange(awaited, nullptr);  // polls can nest
   const int events = poll();
   awaited = window;
-  if (window != nullptr && window->open_transfers == 0 && window->has_met_death() &&
+  if (window != nullptr && window->open_transfers == 0 && window->is_revoked() &&
       ++window->idle_polls > kPollsInVain)
     throw WaitInVain();
   return events;
@@ -265,6 +288,21 @@ int ompi_osc_base_select(MPI_Win handle, void** base, size_t size, int unit, MPI
   return error == MPI_SUCCESS && lacks_segment ? MPI_ERR_RMA_SHARED : error;
 }
 
+int ompi_comm_dup(MPI_Comm comm, MPI_Comm* copy) {
+  static const auto duplicate = original(ompi_comm_dup, __func__);
+  const int error = duplicate(comm, copy);
+  if (error == MPI_SUCCESS && being_made) being_made->comm = *copy;
+  return error;
+}
+
+int ompi_win_free(MPI_Win handle) {
+  const std::shared_ptr<Window> window = window_of(handle);
+  if (!window || window->is_retired || agree_to_free(*window)) return free_now(handle);
+  const std::scoped_lock lock(mutex);
+  freed_early.push_back(handle);
+  return MPI_SUCCESS;
+}
+
 int opal_btl_base_am_rdma_create(void* transport, uint32_t flags, bool lacks_keys, char** channel) {
   static const auto create = original(opal_btl_base_am_rdma_create, __func__);
   const int error = create(transport, flags, lacks_keys, channel);
@@ -275,8 +313,8 @@ int opal_btl_base_am_rdma_create(void* transport, uint32_t flags, bool lacks_key
   windows[*channel] = being_made;
   real = std::exchange(
       operations, {begin<&Operations::put, false, size_t>, begin<&Operations::get, true, size_t>,
-                   begin<&Operations::fetch, false, int, uint64_t>,
-                   begin<&Operations::swap, false, uint64_t, uint64_t>});
+                   begin<&Operations::fetch, true, int, uint64_t>,
+                   begin<&Operations::swap, true, uint64_t, uint64_t>});
   has_channels = true;
   return error;
 }

@@ -10,7 +10,11 @@ void prepare_for_windows();
 // Some transfer that this rank began on a revoked communicator's window may yet write to memory.
 bool is_any_window_transfer_open();
 
-// Polls. If this thread is in a call on a window that may be waiting for a dead rank, it then
+// After a rebuild, to which each member came with its transfers done. Frees the windows that the
+// program had freed while a peer's transfer could still reach them.
+void retire_revoked_windows();
+
+// Polls. If this thread is waiting in a call on a revoked communicator's window, it then
 // throws, and that call fails.
 int poll_or_leave_window(int (*poll)());
 

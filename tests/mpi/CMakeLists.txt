@@ -16,7 +16,7 @@ add_library(strict_pmix MODULE strict_pmix.c)
 add_library(stalled_replies MODULE stalled_replies.c)
 
 foreach(program aborts corners derived diskless edges endings hangs kept leavers long-messages
-                partitions peers waits windows)
+                partitions peers waits window-plays windows)
   string(REPLACE "-" "_" source ${program})
   add_executable(mpi-${program} ${source}.c)
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)

@@ -14,26 +14,7 @@
 /* It needs mpi.h first. */
 #include <mpi-ext.h>
 
-enum { CELLS = 1 << 18, RANKS = 6 };
-static pset_process* me;
-static pset_mpi* mpi;
-static MPI_Comm comms[2]; /* of all, and between the ocean and the atmosphere */
-static pset_set* whole;
-static int rank;
-static int cells[CELLS];
-
-static void expect(int condition, const char* otherwise) {
-  if (!condition) dprintf(1, "WRONG: %s\n", otherwise);
-}
-
-static uint64_t rebuild(void) {
-  pset_result met;
-  expect(pset_mpi_rebuild(mpi, 0, PSET_FOREVER, comms, &met) == PSET_OK, "no rebuild");
-  const uint64_t version = pset_set_version(met.set);
-  pset_meet(me, met.set, 0, PSET_FOREVER, NULL);
-  whole = met.set;
-  return version;
-}
+#include "plays.h"
 
 /* Rank 1 has seen a fault first, and so declines rank 0's long message. */
 static void decline(void) {
@@ -235,9 +216,6 @@ static void start_all_after_the_revocation(void) {
   }
 }
 
-#define EXPECT_TO(fail, call) expect(((call) != MPI_SUCCESS) == (fail), #call)
-#define AND_WAIT(call) ((call) || MPI_Wait(&request, MPI_STATUS_IGNORE))
-
 static void collectives_without_messages(void) {
   MPI_Comm all = comms[0];
   MPI_Comm alone = MPI_COMM_NULL;
@@ -308,122 +286,15 @@ static void writes_behind_a_lock(void) {
   rebuild();
 }
 
-static int poll_window(MPI_Win window) {
-  int error = MPI_SUCCESS;
-  for (int done = 0; !done && !error;) error = MPI_Win_test(window, &done);
-  return error;
-}
-
-/* Rank 2 waits for rank 0 in that call. */
-static void epoch_of_the_dead(const char* call) {
-  MPI_Win window = MPI_WIN_NULL;
-  MPI_Group all = MPI_GROUP_NULL;
-  MPI_Group first = MPI_GROUP_NULL;
-  MPI_Win_create(cells, sizeof cells, 1, MPI_INFO_NULL, comms[0], &window);
-  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
-  MPI_Comm_group(comms[0], &all);
-  MPI_Group_incl(all, 1, (int[]){0}, &first);
-  const int locks = strncmp(call, "lock", 4) == 0;
-  if (rank == 2 && !locks) MPI_Win_post(first, 0, window);
-  if (rank == 0 && locks) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, window);
-  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+/* Rank 0 dies, and rank 2 waits for what no revocation ends. */
+static void stuck_beside_a_death(void) {
   if (rank == 0) raise(SIGKILL);
   if (rank == 1) pause(); /* it goes with its node, so its rebuild would fail */
-  if (rank == 2) {
-    if (strcmp(call, "wait") == 0) EXPECT_TO(1, MPI_Win_wait(window));
-    if (strcmp(call, "test") == 0) EXPECT_TO(1, poll_window(window));
-    if (strcmp(call, "start") == 0) EXPECT_TO(1, MPI_Win_start(first, 0, window));
-    if (strcmp(call, "lock") == 0) EXPECT_TO(1, MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, window));
-    if (strcmp(call, "lock_shared") == 0) EXPECT_TO(1, MPI_Win_lock(MPI_LOCK_SHARED, 2, 0, window));
-    MPI_Win_free(&window);
-  }
+  for (int found = rank != 2; !found;) MPI_Iprobe(0, 0, MPI_COMM_SELF, &found, MPI_STATUS_IGNORE);
   rebuild();
 }
 
-static int read_by_request(const char* call, MPI_Win window, int got[8]) {
-  MPI_Request request = MPI_REQUEST_NULL;
-  MPI_Datatype strided = MPI_DATATYPE_NULL;
-  if (strcmp(call, "rget_accumulate") == 0) {
-    return AND_WAIT(MPI_Rget_accumulate(NULL, 0, MPI_INT, got, 8, MPI_INT, 4, 0, 8, MPI_INT,
-                                        MPI_NO_OP, window, &request));
-  }
-  MPI_Type_vector(8, 1, 2, MPI_INT, &strided);
-  MPI_Type_commit(&strided);
-  int error =
-      MPI_Rget(got, 8, MPI_INT, strcmp(call, "rget") == 0 ? 4 : 1, 0, 1, strided, window, &request);
-  for (int done = 0; !done && !error;) error = MPI_Test(&request, &done, MPI_STATUS_IGNORE);
-  MPI_Type_free(&strided);
-  return error;
-}
-
-/* Rank 0 dies, and rank 2 repeats that call until it fails. */
-static void transfers_beside_a_death(const char* call) {
-  MPI_Win window = MPI_WIN_NULL;
-  for (int cell = 0; cell < CELLS; ++cell) cells[cell] = 7;
-  MPI_Win_create(cells, sizeof cells, 1, MPI_INFO_NULL, comms[0], &window);
-  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
-  MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
-  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
-  if (rank == 0) raise(SIGKILL);
-  if (rank == 1) pause();
-  while (rank == 2) {
-    int got[8] = {0};
-    if (read_by_request(call, window, got)) break;
-    expect(got[0] == 7 && got[7] == 7, "a read succeeded without its data");
-  }
-  MPI_Barrier(comms[0]); /* the others serve the transfers in it */
-  rebuild();
-}
-
-/* The two ranks exchange no message in a rebuild, which would queue behind the transfer. */
-static void transfer_across_a_rebuild(void) {
-  const int origin = 3;
-  const int target = 4;
-  static const int last = 9;
-  MPI_Win window = MPI_WIN_NULL;
-  MPI_Win_create(cells, sizeof cells, sizeof *cells, MPI_INFO_NULL, comms[0], &window);
-  MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
-  for (int put = 0; rank == origin && put < 1000; ++put)
-    MPI_Put(cells, CELLS - 1, MPI_INT, target, 1, CELLS - 1, MPI_INT, window);
-  if (rank == origin) MPI_Put(&last, 1, MPI_INT, target, 0, 1, MPI_INT, window);
-  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
-  rebuild();
-  expect(rank != target || cells[0] == last, "a transfer has outlasted the rebuild");
-}
-
-static void* revoke_soon(void* nothing) {
-  usleep(random() % 30000);
-  MPIX_Comm_revoke(comms[0]);
-  pset_request* request = NULL;
-  pset_rebuild_start(me, "coupled", 0, pset_set_version(whole), 0, &request);
-  pset_finish(request, NULL);
-  return nothing;
-}
-
-static void windows_amid_versions(void) {
-  for (int turn = 0; turn < 400; ++turn) {
-    pthread_t thread;
-    if (rank == 0) pthread_create(&thread, NULL, revoke_soon, NULL);
-    MPI_Win window = MPI_WIN_NULL;
-    void* base = NULL;
-    while (!MPI_Win_allocate_shared(4096, 1, MPI_INFO_NULL, comms[0], (void*)&base, &window) &&
-           !MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN) && !MPI_Win_free(&window))
-      continue;
-    if (rank == 0) pthread_join(thread, NULL);
-    rebuild();
-  }
-}
-
-int main(int argc, char** argv) {
-  const char* names[] = {"coupled", "ocean:atmosphere"};
-  if (argc != 2 || pset_mpi_init() != PSET_OK || pset_attach(NULL, PSET_FOREVER, &me) != PSET_OK ||
-      pset_mpi_open(me, "coupled", names, 2, &mpi) != PSET_OK) {
-    puts(pset_mpi_error_message());
-    return 1;
-  }
-  rebuild();
-  MPI_Comm_rank(comms[0], &rank);
-  const char* play = argv[1];
+static void perform(const char* play) {
   if (strcmp(play, "sendrecv") == 0) sendrecv_at_edge(0);
   if (strcmp(play, "sendrecv_replace") == 0) sendrecv_at_edge(1);
   if (strcmp(play, "late_message") == 0) sendrecv_with_late_message();
@@ -441,15 +312,8 @@ int main(int argc, char** argv) {
   if (strcmp(play, "shared_file") == 0) collectives_on_a_file(1);
   if (strcmp(play, "own_file") == 0) collectives_on_a_file(0);
   if (strcmp(play, "lock") == 0) writes_behind_a_lock();
-  if (strncmp(play, "epoch_", 6) == 0 && pset_set_version(whole) == 1) epoch_of_the_dead(play + 6);
-  if (strncmp(play, "death_in_", 9) == 0 && pset_set_version(whole) == 1)
-    transfers_beside_a_death(play + 9);
-  if (strcmp(play, "open_transfer") == 0) transfer_across_a_rebuild();
-  if (strcmp(play, "window") == 0) windows_amid_versions();
+  if (strcmp(play, "stuck") == 0 && pset_set_version(whole) == 1) stuck_beside_a_death();
   if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
-  pset_rebuild(me, "coupled", 0, 0, PSET_FOREVER, NULL);
-  if (strcmp(play, "finalize") == 0) expect(MPI_Finalize() == MPI_SUCCESS, "MPI_Finalize failed");
-  pset_leave(me, PSET_FOREVER);
-  puts("done");
-  return 0;
 }
+
+int main(int argc, char** argv) { return argc == 2 ? stage(perform, argv[1]) : 1; }

@@ -1,4 +1,7 @@
-"""Calls that plain Open MPI gets wrong at a fault, or beside a poll. The plays are in edges.c."""
+"""Calls that plain Open MPI gets wrong at a fault, or beside a poll.
+
+The plays are in edges.c and window_plays.c.
+"""
 
 import fcntl
 import random
@@ -14,12 +17,16 @@ import mpi_job  # noqa: E402
 pytestmark = pytest.mark.skipif(not (BIN / "mpi-edges").exists(), reason="Open MPI 5 is missing")
 
 
-def play(name, slots=6):
+def play(name, slots=6, program="mpi-edges"):
     with mpi_job.MpiJob() as job:
         job.callback(lambda: print(*job.lines, sep="\n"))
-        job.start([BIN / "mpi-edges", name], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT,
+        job.start([BIN / program, name], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT,
                   slots=slots)
         job.await_lines("^done", mpi_job.SMALL_MEMBERS, unless="WRONG|Signal:|makes way")
+
+
+def play_on_window(name, slots):
+    play(name, slots, "mpi-window-plays")
 
 
 @pytest.mark.parametrize("call", ["sendrecv", "sendrecv_replace"])
@@ -65,7 +72,7 @@ def test_a_short_send_fails_on_a_revoked_communicator():
 
 
 def test_a_new_version_in_the_making_of_a_shared_window_is_an_error():
-    play("window")
+    play_on_window("window", slots=6)
 
 
 def test_mpi_finalize_does_not_wait_for_ranks_that_never_were():
@@ -133,14 +140,32 @@ def test_a_rank_survives_the_death_of_one_to_which_its_window_owes_a_reply():
 
 
 def test_no_transfer_to_a_window_outlasts_a_rebuild():
-    play("open_transfer", slots=1)
+    play_on_window("open_transfer", slots=1)
 
 
 @pytest.mark.parametrize("call", ["rget", "rget_of_the_dead", "rget_accumulate"])
 def test_a_read_of_a_window_fails_at_a_death_unless_it_has_its_data(call):
-    play(f"death_in_{call}", slots=2)
+    play_on_window(f"death_in_{call}", slots=2)
 
 
 @pytest.mark.parametrize("call", ["wait", "test", "start", "lock", "lock_shared"])
 def test_a_death_interrupts_a_wait_for_a_windows_epoch(call):
-    play(f"epoch_{call}", slots=2)
+    play_on_window(f"epoch_{call}", slots=2)
+
+
+@pytest.mark.parametrize("call", ["wait", "test", "start", "lock", "lock_shared"])
+def test_a_new_version_interrupts_a_wait_for_a_windows_epoch(call):
+    play_on_window(f"version_in_{call}", slots=2)
+
+
+def test_a_death_interrupts_a_long_wait_for_a_windows_lock(monkeypatch):
+    monkeypatch.setenv("OMPI_MCA_osc_rdma_buffer_size", "256")  # so that it is soon full
+    play_on_window("contended_lock", slots=2)
+
+
+def test_a_window_that_is_freed_amid_a_transfer_stays_until_the_rebuild():
+    play_on_window("free", slots=1)
+
+
+def test_a_slow_transfer_to_a_window_costs_no_rank_at_a_rebuild():
+    play_on_window("slow_transfer", slots=1)
