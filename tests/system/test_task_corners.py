@@ -52,10 +52,23 @@ def test_a_missing_step_beside_a_sound_program_needs_trust(job, script, shell, w
     assert done.returncode == status and ("--trust-wrapper" in done.stderr) != bool(flags)
 
 
-@pytest.mark.parametrize("script", ['"$@" >no/log; :', pytest.param(
+@pytest.mark.parametrize("step", ["./no-such", pytest.param("no-such", marks=pytest.mark.xfail(
+    reason="it passes for a monitor's tool", match="assert 0 == 127"))], ids=["path", "name"])
+def test_a_missing_step_counts_while_the_program_runs(job, step):
+    script = f'"$@" & until [ -e up ]; do sleep 0.02; done; {step}; >go; wait'
+    program = python("me = pset.attach(); mark('up'); until('go'); me.leave()")
+    assert job.run(ONE, "--", "bash", "-c", script, "bash", *program).wait(PATIENCE_S) == 127
+
+
+@pytest.mark.xfail(reason="it passes for a tolerated tool", match="assert 0 != 0")
+def test_no_wrapper_hides_a_failure_of_another_language_before_libpset_is_loaded(job):
+    assert job.run(ONE, "--", *HIDING, "perl", "-e", "use NoSuchModule").wait(PATIENCE_S) != 0
+
+
+@pytest.mark.parametrize("script", ['"$@" >no/log; :', '{ "$@"; } >no/log; :', pytest.param(
     '"$@"; "$1" -c "import no_such_module"; :',
     marks=pytest.mark.xfail(reason="it passes for a tolerated tool", match="assert 0 == 1"))],
-    ids=["redirection", "second-import"])
+    ids=["redirection", "group", "second-import"])
 def test_bash_hides_no_failed_start_of_a_tasks_program(job, script):
     assert job.run(ONE, "--", "bash", "-c", script, "bash", *python("")).wait(PATIENCE_S) == 1
 
@@ -85,10 +98,19 @@ def test_a_task_says_that_it_holds_back_a_warning_from_ksh(job):
     assert run.wait(PATIENCE_S) == 0
 
 
+SIGNALFD = ("import ctypes, select; signal.pthread_sigmask(signal.SIG_BLOCK, [15]); "
+            "file = os.dup(ctypes.CDLL(None).signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0))")
+# Nothing of pset's then runs in it but libpset, as in a static program.
+UNLOADED = "os.environ.pop('LD_PRELOAD', 0) and os.execv(sys.executable, sys.orig_argv)"
+
+
 @pytest.mark.parametrize("first, last", [
+    (SIGNALFD, "os.read(file, 1024)"), (SIGNALFD, "select.select([file], [], [])"),
+    pytest.param(f"{UNLOADED}; signal.signal(15, lambda *_: mark('stop'))", "until('stop')",
+                 marks=pytest.mark.xfail(reason="nothing sees it", match="assert 0 == 143")),
     ("signal.signal(15, lambda *_: mark('stop'))", "until('stop')"),
     ("signal.pthread_sigmask(signal.SIG_BLOCK, [15])", "signal.sigwait([15])")],
-    ids=["handler", "sigwait"])
+    ids=["signalfd", "polled", "static", "handler", "sigwait"])
 def test_a_program_that_alone_was_told_to_stop_has_not_finished(job, first, last):
     job.up(ONE)
     task = job.task("PSET_RANK=0", f"{first}; me = pset.attach(); me.rebuild('world')\n"

@@ -75,7 +75,7 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     if (std::exchange(processes_[sender].is_missing, false))
       missing_files_.try_emplace(report.position, launch::Exit::from_wait(0, report.value));
   } else if (report.kind == kLinkedToMpi) {  // a task says so only of a file that could not run
-    processes_[sender].is_missing = !has_running_candidate(report.position);
+    processes_[sender].is_missing = !may_be_a_programs(report);
   } else if (report.kind == kReaped) {
     processes_[report.child].reaped = launch::Exit::from_wait(report.child, report.value);
   } else if (report.kind == kReapedUnnamed) {
@@ -106,6 +106,14 @@ void ProgramExits::note_failed_command(pid_t sender, const launch::Report& repor
   bool& is_monitor = processes_[sender].is_monitor;
   is_monitor = is_monitor || has_running_candidate(task);
   if (!is_monitor) missing_commands_.try_emplace(task, exit);
+}
+
+bool ProgramExits::may_be_a_programs(const launch::Report& report) const {
+  for (const pid_t ancestor : report.ancestors) {
+    if (candidates_.contains(ancestor)) return true;
+    if (ancestor == getpid()) return false;
+  }
+  return has_running_candidate(report.position);
 }
 
 bool ProgramExits::has_running_candidate(size_t task) const {

@@ -38,8 +38,8 @@ class ProgramExits {
   [[nodiscard]] std::optional<launch::Exit> first_failure_in(size_t task) const;
   // As has_vanished(), for any of those.
   [[nodiscard]] bool has_any_vanished_in(size_t task) const;
-  // What a shell could not start while none of those ran: a file that it named by its path, or any
-  // command after one of them, unless an attachment has followed.
+  // What a wrapper could not start: a file that it named by its path, or any command after those
+  // had exited, unless an attachment has followed.
   [[nodiscard]] std::optional<launch::Exit> missing_step_in(size_t task) const;
   // The signal by which it alone was told to stop, or 0.
   [[nodiscard]] int stop_of(const supervision::Program& program) const;
@@ -85,6 +85,8 @@ class ProgramExits {
 
   void hear(pid_t sender, const launch::Report& report);
   void note_failed_command(pid_t sender, const launch::Report& report);
+  // Whether a process with libpset may have started the sender, as a probe of its own.
+  [[nodiscard]] bool may_be_a_programs(const launch::Report& report) const;
   [[nodiscard]] bool has_running_candidate(size_t task) const;
   void settle_candidates();
   void note_unnamed(pid_t parent, int wait_status);

@@ -1,8 +1,8 @@
 add_library(pset-preload MODULE children.cpp connections.cpp finalize.cpp groups.cpp launcher.cpp
             program.cpp signals.cpp stops.cpp suspects.cpp)
 # For tasks, whose MPI may belong to another process manager, and so must be left alone.
-add_library(pset-exits MODULE children.cpp launcher.cpp own_exit.cpp signals.cpp stops.cpp
-            suspects.cpp)
+add_library(pset-exits MODULE children.cpp launcher.cpp own_exit.cpp signals.cpp stop_reads.cpp
+            stops.cpp suspects.cpp)
 foreach(library pset-preload pset-exits)
   set_target_properties(${library} PROPERTIES PREFIX ""
                         LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

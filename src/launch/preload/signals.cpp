@@ -139,7 +139,9 @@ PSET_EXPORTED sighandler_t __sysv_signal(int number, sighandler_t handler) noexc
 }
 
 PSET_EXPORTED int signalfd(int file, const sigset_t* signals, int flags) noexcept {
-  return next_signalfd()(file, awaited(signals), flags);
+  const int made = next_signalfd()(file, awaited(signals), flags);
+  note_signalfd(made, signals);
+  return made;
 }
 
 PSET_EXPORTED int sigwait(const sigset_t* signals, int* number) {

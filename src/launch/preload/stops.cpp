@@ -1,5 +1,8 @@
 #include "stops.hpp"
 
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+
 #include <atomic>
 
 #include "launcher.hpp"
@@ -11,11 +14,19 @@ using Handler = void (*)(int, siginfo_t*, void*);
 
 std::atomic<Handler> programs_handler;
 int programs_flags = 0;
+std::atomic<dev_t> signalfd_device;  // 0 until one takes the signal
 
 // The kernel, too, gives all three arguments to a handler that takes one.
 void on_stop(int signal, siginfo_t* info, void* context) {
   tell_if_stopped(signal, info);
   programs_handler.load()(signal, info, context);
+}
+
+// A program may poll its signalfd, and exit without reading it.
+[[gnu::destructor]] void tell_of_unread_stop() {
+  sigset_t pending;
+  if (signalfd_device != 0 && ::sigpending(&pending) == 0 && sigismember(&pending, SIGTERM) == 1)
+    tell(Report::Kind::kToldToStop, SIGTERM);
 }
 
 }  // namespace
@@ -24,6 +35,31 @@ bool is_tasks_stop(int signal) { return signal == SIGTERM && launcher().world_si
 
 void tell_if_stopped(int signal, const siginfo_t* info) {
   if (is_tasks_stop(signal) && info->si_pid != ::getpid()) tell(Report::Kind::kToldToStop, signal);
+}
+
+void note_signalfd(int file, const sigset_t* signals) {
+  struct stat facts {};
+  if (file >= 0 && is_tasks_stop(SIGTERM) && sigismember(signals, SIGTERM) == 1 &&
+      ::fstat(file, &facts) == 0)
+    signalfd_device = facts.st_dev;
+}
+
+// The descriptor may be a copy, so its number tells nothing.
+void tell_if_stop_was_read(int file, const void* bytes, ssize_t size) {
+  constexpr ssize_t kRecord = sizeof(signalfd_siginfo);
+  struct stat facts {};
+  if (signalfd_device == 0 || size <= 0 || size % kRecord != 0 || ::fstat(file, &facts) != 0 ||
+      facts.st_dev != signalfd_device) {
+    return;
+  }
+  for (ssize_t at = 0; at < size; at += kRecord) {
+    signalfd_siginfo record{};
+    std::memcpy(&record, static_cast<const char*>(bytes) + at, kRecord);
+    siginfo_t info{};
+    info.si_pid = static_cast<pid_t>(record.ssi_pid);
+    // Inotify is on that device too, and its events have their mask there.
+    if (record.ssi_errno == 0) tell_if_stopped(static_cast<int>(record.ssi_signo), &info);
+  }
 }
 
 int set_stop_action(decltype(&::sigaction) next, const struct sigaction* action,

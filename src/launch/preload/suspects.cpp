@@ -88,6 +88,11 @@ bool is_heard() {
          errors.st_rdev != nowhere.st_rdev;
 }
 
+bool is_in_function(const void* code, std::string_view name) {
+  Dl_info found{};
+  return ::dladdr(code, &found) != 0 && found.dli_sname != nullptr && found.dli_sname == name;
+}
+
 // Some shells start no process for a command that they can't run, so their words are the only sign.
 // 0 for other words.
 int status_in(std::string_view complaint) {
@@ -139,10 +144,14 @@ void tell_if_missing(int wait_status) {
     tell(Report::Kind::kSuspectEnded, wait_status);
 }
 
-// Other shells fork first, and the child complains, as of `./model >no/such/folder/log`.
+// Other shells fork first, and the child complains, as of `./model >no/such/folder/log`. For a
+// function or a group, bash does not fork.
 PSET_EXPORTED char* strerror(int error) noexcept {
-  if (is_wrapper && wrapper != ::getpid() && error != EPIPE && error != ESRCH && is_heard())
-    complained = ::getpid();
+  if (is_wrapper && error != EPIPE && error != ESRCH && is_heard()) {
+    if (wrapper != ::getpid()) complained = ::getpid();
+    if (is_in_function(__builtin_return_address(0), "redirection_error"))
+      tell(Report::Kind::kCannotRedirect, W_EXITCODE(1, 0), wrapper);
+  }
   return next_strerror()(error);
 }
 

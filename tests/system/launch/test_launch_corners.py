@@ -119,12 +119,11 @@ def test_a_wholly_static_mpi_with_an_emptied_environment_never_runs(start, tmp_p
 @only("mpich")
 @pytest.mark.parametrize("script", [
     f"no-such-model; {{}} {WHOLE}",
-    "run() {{ {}; }}; run >no/log; echo done", "{{ {}; }} >no/log; echo done",
     "{} >$UNSET; echo done", "{} 2>/dev/null >no/log; echo done", "cd no && {}; echo done",
     f"{{0}} {WHOLE}; {{0}} >no/log; echo done",
     f"{sys.executable} -c 'import no_such_module'; echo done",
     f"""{sys.executable} -c 'import os; os.system("no-such-model")'"""],
-    ids=["before-mpi", "function", "group", "ambiguous", "silenced", "cd", "after-mpi",
+    ids=["before-mpi", "ambiguous", "silenced", "cd", "after-mpi",
          "script", "python"])
 def test_a_model_that_leaves_no_trace_fails_the_job(start, model, script):  # noqa: F811
     assert start(script.format(model)).status() != 0

@@ -45,16 +45,17 @@ def test_a_second_programs_early_failure_counts_while_the_first_runs(
 
 
 @only("mpich")
-def test_a_second_program_that_is_killed_from_outside_has_crashed(start, model):  # noqa: F811
+@pytest.mark.parametrize("name", ["SIGKILL", "SIGTERM"])
+def test_a_second_program_that_is_killed_from_outside_has_crashed(start, model, name):  # noqa: F811
     world = start(f"""{model} {WHOLE} touch=first$$ await=second$$ &
         until [ -e first$$ ]; do sleep 0.05; done
         (echo $BASHPID >>pids; exec {model} say=ready await=go); touch second$$; wait""")
     await_both(world, "ready")
     (world.cluster.folder / "pids").rename(pids := world.cluster.folder / "killed")
     for pid in pids.read_text().split():
-        os.kill(int(pid), signal.SIGKILL)
+        os.kill(int(pid), signal.Signals[name])
     (world.cluster.folder / "go").touch()
-    assert world.status() == 0 and "was killed by SIGKILL" in world.errors.read_text()
+    assert world.status() == 0 and f"was killed by {name}" in world.errors.read_text()
 
 
 @pytest.mark.xfail(reason="it passes for an agent that may stay", match="assert 0 != 0")
@@ -181,6 +182,22 @@ def test_a_command_that_its_shell_cannot_start_fails_the_job(start_world, tmp_pa
     (tmp_path / "script").write_text(f"{command}\necho done\n")
     world = start_world("--nodes", 1, layout=ONE_NODE, program=[shell, tmp_path / "script"])
     assert world.status() != 0 and "--trust-wrapper" in world.errors.read_text()
+
+
+@only("mpich")
+@pytest.mark.parametrize("script", ["run() {{ {}; }}; run >no/log", "{{ {}; }} >no/log",
+                                    "({{ {}; }} <no-input; :)"],
+                         ids=["function", "group", "subshell"])
+def test_a_model_that_bash_cannot_redirect_fails_the_job(start, model, script):  # noqa: F811
+    assert start(script.format(model) + "; echo done").status() == 1
+
+
+@only("mpich")
+@pytest.mark.parametrize("script", ["read x 2>/dev/null <none; cd none; source none; :",
+                                    f": >no/log; {{}} {WHOLE}; : >no/log; :"],
+                         ids=["without-mpi", "round-a-model"])
+def test_bash_may_miss_other_files(start, model, script):  # noqa: F811
+    assert start(script.format(model)).status() == 0
 
 
 @pytest.mark.parametrize("shell", SHELLS)
