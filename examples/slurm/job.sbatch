@@ -31,8 +31,14 @@ copy_output() {
 }
 
 unblock_output() { # Slurm would hold up every writer for an srun that is gone without a word
-  until [[ -e $shared/first-node-lost ]]; do sleep 10; [[ -e /proc/$$ ]] || return 0; done
-  pkill -KILL --euid "$EUID" --full "^${copier%-*}-[0-9]+ -$"
+  local pid
+  while sleep 10 && [[ -e /proc/$$ ]]; do
+    [[ -e $shared/first-node-lost || -e $shared/first-node-silent ]] || continue
+    for pid in $(pgrep --euid "$EUID" --full "^${copier%-*}-[0-9]+ -$"); do
+      # A silent one may come back, so it keeps the output that it does not hold up.
+      if [[ -e $shared/first-node-lost ]] || grep -qs pipe_write "/proc/$pid/wchan"; then kill -KILL "$pid" || true; fi
+    done
+  done
 }
 
 drain() { # after a task; Slurm then kills what it has left
@@ -42,7 +48,7 @@ drain() { # after a task; Slurm then kills what it has left
 daemon() {
   has_disk || exit 2
   unblock_output &
-  if [[ ${adding-} ]] && is_keeper; then retire_in_time & fi
+  if [[ ${adding-} ]] && is_keeper; then retire_in_time & end_with_first_job & fi
   while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do :; done &
   for _ in {1..5}; do # again, if a signal killed it
     psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
@@ -71,6 +77,10 @@ watch() { # stands in for a script that has lost its node or its daemon; fails o
     [[ $end ]] || ((status != 1 && status != 75)) ||
       pset end --status "$status" --reason 'it has stalled' &>/dev/null ||
       (end_in "$PSET_DIR" || end_in "$shared") || give_back
+  elif pset status --json 2>/dev/null | grep -qE "\"(absent|stragglers)\":\[[^]]*\"$home\""; then
+    touch "$shared/first-node-silent" || true
+  elif [[ $SLURMD_NODENAME != "$home" ]]; then
+    rm -f "$shared/first-node-silent" || true
   fi
 }
 
@@ -93,11 +103,12 @@ stand_in() {
 }
 
 follow() { # until the end or a stall, and retires the nodes that Slurm takes away
-  local gone retired=
+  local gone retired='' judge=
   while [[ -e /proc/$$ ]] && look; do
     ! is_lost "$home" || touch "$shared"/{first-node-lost,ran-on} || true
-    gone=$([[ $nodes ]] && cut -d ' ' -f 1 "$shared/hosts" | grep -vxF "$nodes" | paste -sd ,) || true
-    [[ ! $gone || $gone == "$retired" ]] || ! pset retire --force "$gone" || retired=$gone
+    gone=$([[ $nodes ]] && cut -d ' ' -f 1 "$shared/hosts" | grep -vxF "$nodes") || true
+    [[ $gone == "$retired" ]] || ! retire "$gone" || retired=$gone
+    if [[ ! $judge${adding-} ]] && have_exited; then end_by_exits & judge=$!; fi
     sleep 10
   done &
   await_end --stall "${PSET_STALL:-10m}"
@@ -105,16 +116,37 @@ follow() { # until the end or a stall, and retires the nodes that Slurm takes aw
 }
 
 give_back() { # the nodes. Only a script can give Slurm a status, so a success is requeued for that
-  if goes_again || [[ -e $shared/succeeded ]]; then scontrol requeue "$job" && return; fi
+  if goes_again || [[ -e $shared/succeeded ]]; then requeue && return; fi
   ! look || scancel "$job" || true
 }
+
+requeue() { look && scontrol requeue "$job"; } # Slurm would revive a job that is being cancelled
 
 look() { # sets `nodes` to those that Slurm has left to this job, if it answers; fails once the job is over
   local now
   nodes=
   now=$(squeue --noheader --jobs "$job" --Format 'State: ,RestartCnt: ,NodeList: ') || return 0
-  [[ $now =~ ^(RUNNING|SUSPENDED)\ $restarts\  ]] || return 1
+  [[ $now =~ ^(RUNNING|SUSPENDED|STOPPED|SIGNALING|RESIZING)\ $restarts\  ]] || return 1
   nodes=$(scontrol show hostnames "$(awk '{ print $3 }' <<<"$now" | paste -sd ,)") || true
+}
+
+end_with_first_job() { # added nodes may be a majority, and go on with a job that Slurm has stopped
+  local own=$job job restarts
+  read -r job restarts _ <"$first/jobs" || return
+  while look; do sleep 10; [[ -e /proc/$$ ]] || return 0; done
+  end_in "$PSET_DIR" || end_in "$first" || scancel "$own"
+}
+
+cancel_added_jobs() { # those of that earlier run, whose ranks must not work beside this run's
+  local job restarts folder name queue
+  while read -r job restarts folder; do
+    name=${folder##*/pset-}
+    until queue=$(squeue --noheader --all --user "$EUID" --Format 'JobID: ,RestartCnt: ') &&
+      ! grep -q "^${name%.*} $restarts\b" <<<"$queue"; do
+      ! look || scancel "$job" || true
+      sleep 2
+    done
+  done < <(tail --lines +2 "$1")
 }
 
 retire_in_time() { # added nodes, before Slurm kills their daemons along with a program that stays
@@ -130,9 +162,20 @@ retire_in_time() { # added nodes, before Slurm kills their daemons along with a 
   retire_added || true
 }
 
-retire_added() { # not a node that the first job has too, where our daemon never got the port
-  pset retire --force "$(cd "$shared" && grep -l 'listening on' psetd-*.log | sed 's/^psetd-//; s/\.log$//' | paste -sd ,)"
+retire() { # these lines' nodes, but none that a job which was added later has brought back
+  local ours
+  ours=$(grep -vxFf <(
+    grep -xF -A 1000000 "$job $restarts $shared" "$first/jobs" | tail --lines +2 |
+      while read -r _ _ folder; do served_by "$folder"; done
+  ) <<<"$1" | paste -sd ,)
+  [[ ! $ours ]] || pset retire --force "$ours"
 }
+
+retire_added() { retire "$(served_by "$shared")"; }
+
+served_by() ( # not a node that an earlier job still has, where this one's daemon never got the port
+  cd "$1" && grep -ls 'listening on' psetd-*.log | sed 's/^psetd-//; s/\.log$//'
+)
 
 epilog() { # after the daemon, however that ends
   is_ours || return 0
@@ -184,12 +227,18 @@ await_end() { # as end_in; the arguments are for pset wait
   local given_up
   if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
   end=$(pset wait "$@") && status=0 || status=$?
+  if [[ ! $end && ! -S $PSET_DIR/admin.sock ]] && ((status == 1)); then # this node may be cut off
+    until squeue --jobs "$job" &>/dev/null; do sleep 5; done
+    end=$(pset wait "$@") && status=0 || status=$?
+  fi
   given_up=$status
   [[ $end ]] || end_in "$first" || status=$given_up # this node may have missed the end
 }
 
 ignore_signals() { trap '' TERM HUP INT USR1 USR2 XCPU ALRM; } # to stay as long as the program
 has_started() { while read -r node _; do [[ -e $shared/output-$node.log ]] || return; done <"$shared/hosts"; }
+have_exited() { [[ $(squeue --noheader --steps --jobs "$job" --format %j | grep -xE 'daemon|task|launcher' | sort -u) == daemon ]]; }
+end_by_exits() { pset end --by-exits --patience 8760h &>/dev/null; } # a stall is for pset wait to judge
 goes_again() { ((status == 75 && restarts < ${PSET_REQUEUES:-5})); }
 is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
 is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
@@ -218,7 +267,8 @@ has_disk || exit 2
 
 export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID
 [[ ! ${SLURM_ARRAY_JOB_ID-} ]] || job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID # not the whole array
-if cat "pset-$SLURM_JOB_ID.$((restarts - 1))/succeeded" 2>/dev/null; then exit 0; fi
+if cat "pset-$SLURM_JOB_ID".*/succeeded 2>/dev/null; then exit 0; fi
+for earlier in "pset-$SLURM_JOB_ID".*/jobs; do [[ ! -e $earlier ]] || cancel_added_jobs "$earlier"; done
 export PSET_JOB=$SLURM_JOB_ID.$restarts
 export PSET_DIR shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
 mkdir -m 700 "$shared"
@@ -232,8 +282,9 @@ if [[ $1 == --mpi ]]; then
   unset SLURM_{GPUS_PER_TASK,NTASKS_PER_GPU,GPU_BIND,TRES_PER_TASK,TRES_BIND} # one task has all ranks
   shift
 fi
+[[ ! -d $1 ]] || first=$(realpath "$1")
+echo "$job $restarts $shared" >>"$first/jobs"
 if [[ -d $1 ]]; then # the tasks of another launch are spares
-  first=$(realpath "$1")
   export PSET_JOB=${first##*/pset-} PSET_LAUNCH=$SLURM_JOB_ID adding=yes
   if end_in "$first" || ! is_queued "${PSET_JOB%.*}" "${PSET_JOB##*.}"; then
     echo "the job in $first is not running" >&2
@@ -248,7 +299,12 @@ for ((group = 1; group < ${SLURM_HET_SIZE:-0}; group++)); do
   nodes+=,$(printenv SLURM_JOB_NODELIST_HET_GROUP_$group) step[6]=--het-group=0-$group
 done
 pset hosts "$nodes" --racks <(scontrol show topology) \
-  --addresses <(scontrol --oneliner show nodes "$nodes") --resolve >"$shared/hosts"
+  --addresses <(scontrol --oneliner show nodes "$nodes") >"$shared/names"
+# Among a name's addresses, the first job's show which network is meant.
+count=$(wc -l <"$shared/names")
+[[ ! ${adding-} ]] || grep -m 1 -vwF "$(scontrol show hostnames "$nodes")" "$first/hosts" >>"$shared/names" || true
+pset hosts --file "$shared/names" --resolve >"$shared/hosts"
+sed -i "${count}q" "$shared/hosts"
 keepers=$(awk '{ host[NR] = $1 } END { print host[1], host[int(NR / 2) + 1], $1 }' "$shared/hosts")
 
 (
@@ -257,11 +313,13 @@ keepers=$(awk '{ host[NR] = $1 } END { print host[1], host[int(NR / 2) + 1], $1 
     --task-epilog="$shared/epilog" "$shared/daemon" 2>&1
 ) | while read -r line; do # a node that Slurm has taken away never comes back to this job
   echo "$line"
-  [[ $line != *"Node failure on "* ]] || pset retire --force "${line##* }" || true
+  [[ $line != *"Node failure on "* ]] || retire "${line##* }" || true
+  # At SIGTERM, as when this node is shut down, srun kills the step on all nodes, stand-ins included.
+  [[ $line != *"forcing job termination"* ]] || [[ -e $PSET_DIR/_pset.ended ]] || status=75 give_back
 done &
 
 finish() {
-  if [[ ! ${adding-} ]] && goes_again; then scontrol requeue "$job" || true; fi
+  if [[ ! ${adding-} ]] && goes_again; then requeue || true; fi
   exit "$status"
 }
 
@@ -276,13 +334,14 @@ if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
   "${step[@]}" --task-epilog="$shared/drain" "${runner[@]}" "${@:2}" || has_started || aborted=yes
   [[ ! -d $1 ]] || { retire_added &>/dev/null; exit; }
   [[ ! ${aborted-} ]] || exec pset end --status 75 --reason 'srun could not start every task' &>/dev/null
-  pset end --by-exits --patience 8760h &>/dev/null # a stall is for pset wait to judge
+  end_by_exits
 } &
 program=$!
 await_end --stall "${PSET_STALL:-10m}"
 if [[ $end ]]; then
   echo "$end"
-  timeout "${PSET_GRACE:-30}" tail --pid $program -s 0.1 -f /dev/null || true # results may be on their way
+  [[ ${PSET_GRACE-} == 0 ]] || # which timeout takes for no limit
+    timeout "${PSET_GRACE:-30}" tail --pid $program -s 0.1 -f /dev/null || true # results may be on their way
   (end_in "$shared" 30s) || echo "no log in $shared shows the end; see $PSET_DIR on $keepers" >&2
 fi
 finish

@@ -6,6 +6,6 @@
 - **Fix.** It takes positive evidence: this very run is running, its nodes lack the script's, and neither this node's
   log nor the saved one shows an end. The limit applies, and the user's filters are unset. The script itself also looks
   at the saved log before it requeues for a stall.
-- **Test.** `tests/slurm/cases.py`: `test_a_job_stays_finished_though_a_node_has_missed_the_end`,
+- **Test.** `tests/slurm`: `test_a_job_stays_finished_though_a_node_has_missed_the_end`,
   `test_the_users_filters_and_a_warning_by_sigalrm_cost_nothing`.
 - **Cost.** None.

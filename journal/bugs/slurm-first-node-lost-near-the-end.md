@@ -5,7 +5,7 @@
 - **Cause.** The watch for the first node ended with the daemon.
 - **Fix.** It goes on until Slurm ends the job. Once the first node is down it cancels a finished job, since only the
   lost script could give Slurm a status.
-- **Test.** `tests/slurm/cases.py`: `test_a_job_that_finishes_without_its_first_node_gives_back_the_others`.
+- **Test.** `tests/slurm`: `test_a_job_that_finishes_without_its_first_node_gives_back_the_others`.
 - **Cost.** None.
 - **On the way.** At first a node cancelled the job whenever its requeue failed, which it does if another node has just
   requeued it. The older test of the first node's loss caught that.

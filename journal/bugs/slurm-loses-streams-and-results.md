@@ -5,4 +5,4 @@
 - **Fix.** [Both streams go through the shared folder](../slurm-script.md). Tasks run under `pset task`, so the status waits for them.
   A step that can't start requeues the job, and launchers get all of the job's GPUs on their node.
 - **Failed.** `--gpu-bind=none` makes Slurm 22.05 unset `CUDA_VISIBLE_DEVICES`, which would show other jobs' GPUs too.
-- **Tests.** One for each in `tests/slurm/cases.py`.
+- **Tests.** One for each in `tests/slurm`.

@@ -22,6 +22,24 @@ SLOWLY = [*TIDEWATER, "--step-ms", "30"]
 # It runs until a test ends the job, and ignores warnings.
 WORKER = ["sh", "-c", 'trap "" USR1; PSET_RANK=$SLURM_PROCID exec "$@"', "sh", sys.executable,
           ROOT / "tests/system/worker.py"]
+# A member of the layout's set, which goes on with the statements in its argument.
+MEMBER = [sys.executable, "-c", "import os, pset, sys, time; me = pset.attach(); "
+          "me.rebuild('coupled'); exec(sys.argv[1])"]
+# It leaves once there is a file "go".
+LEAVER = [sys.executable, "-c", """
+import os, pset, time
+me = pset.attach()
+try:
+    met = me.rebuild("coupled")
+    while not os.path.exists("go"):
+        open(f"met-{met.set.version}-{me.id}", "w").close()
+        time.sleep(0.05)
+        if me.check(met.set) is not pset.State.UNCHANGED and not os.path.exists("go"):
+            met = me.rebuild("coupled")
+    me.leave()
+except pset.Ended:
+    pass
+"""]
 
 
 def run(*command, check=True, **options):
@@ -48,6 +66,12 @@ def reboot(node):
     power_off(node)
     set_down(node)
     run(HERE / "boot", node)
+
+
+def pset_on(node, job, *words):
+    slurmd = Path(f"/run/slurm/slurmd-{node}.pid").read_text().strip()
+    return run("nsenter", "-m", "-n", "-t", slurmd, "pset", *words, "--dir", job.state() / "local",
+               check=False)
 
 
 def left_on_nodes():
@@ -81,6 +105,11 @@ class Job:
         assert self.exit_status() == 0
         return self.await_output(r"tidewater: checksum (\w+)")
 
+    def finish_model(self):
+        (self.folder / "finish").touch()
+        assert self.exit_status() == 0
+        assert "model: every step was done once" in self.output()
+
     def kill_rank(self, rank):
         run("sh", "-c", 'kill -9 "$(cat "$0")"', self.folder / f"pid-{self.id}-{rank}")
 
@@ -93,6 +122,9 @@ class Job:
     def await_status(self, pattern):
         eventually(lambda: "has begun" in self.output())
         eventually(lambda: re.search(pattern, self.pset("status", check=False), re.S))
+
+    def first_node(self):
+        return (self.state() / "hosts").read_text().split()[0]
 
     def history(self, restarts=0):
         return run("pset", "log", "--dir", self.state(restarts))

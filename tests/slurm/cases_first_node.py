@@ -1,0 +1,154 @@
+"""Jobs whose first node, which has the script and its sruns, is lost or retired."""
+
+import re
+
+import pytest
+from slurm_site import LEAVER, WORKER, eventually, power_off, pset_on, reboot, run, set_down
+
+
+def end_without_first_node(job):
+    job.await_status(r"spares left +2")
+    power_off("nid001")
+    eventually(lambda: "has ended" in pset_on("nid002", job, "end"))
+
+
+@pytest.mark.parametrize("stalls", [False, True])
+def test_a_job_whose_first_node_is_retired_still_ends(submit, stalls):
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *LEAVER, tasks=2, PSET_STALL="5s",
+                 PSET_REQUEUES="0", PSET_GRACE="1")
+    job.await_status(r"spares left +2")
+    job.pset("drain", "nid001")
+    job.pset("retire", "nid001")
+    eventually(lambda: len(list(job.folder.glob("met-2-*"))) == 4)
+    if stalls:
+        pset_on("nid002", job, "drain", "--force", "nid003")
+    else:
+        (job.folder / "go").touch()
+    assert job.exit_status() == (75 if stalls else 0)
+
+
+def test_a_job_that_finishes_without_its_first_node_gives_back_the_others(submit):
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", *WORKER, tasks=2)
+    end_without_first_node(job)
+    eventually(lambda: (job.state() / "log").exists())
+    reboot("nid001")
+    eventually(lambda: not run("squeue", "--noheader"))
+    assert job.restarts() == 0
+
+
+def test_a_job_without_its_first_node_keeps_the_others_for_its_grace(submit):
+    slow = 'until pset wait >/dev/null 2>&1; do sleep 1; done; sleep 14; touch results'
+    job = submit("-w nid00[1-3]", "job.sbatch", "four.toml", "sh", "-c", f'"$@" & {slow}', "sh",
+                 *WORKER, tasks=2)
+    end_without_first_node(job)
+    reboot("nid001")
+    eventually(lambda: not run("squeue", "--noheader"))
+    assert job.restarts() == 0 and (job.folder / "results").exists()
+
+
+def test_a_job_with_a_spare_outlives_its_first_node_and_slurm_gets_its_status(submit, model):
+    job = submit("-N 4", "job.sbatch", "--mpi", "three.toml", model, tasks=1, PSET_GRACE="1")
+    first, second = job.await_output(r"on (nid\d+) (nid\d+) nid\d+\nmodel: checkpoint")
+    reboot(first)
+    eventually(lambda: "needs 2 of 3" in pset_on(second, job, "status") or job.restarts())
+    assert job.restarts() == 0
+    (job.folder / "finish").touch()
+    assert job.exit_status() == 0 and not job.state(restarts=1).exists()
+    assert any("every step was done once" in path.read_text()
+               for path in job.state().glob("output-*.log"))
+
+
+@pytest.mark.parametrize("marked_down", [True, False])
+def test_no_rank_waits_for_an_srun_that_has_fallen_silent(submit, marked_down):
+    program = """echo ready; until [ -e go ]; do sleep 0.1; done; seq 3000000
+                 touch wrote-$PSET_WORLD_RANK; exec sleep 600"""
+    job = submit("-w nid00[1-4]", "job.sbatch", "--mpi", "three.toml", "sh", "-c", program, tasks=1)
+    job.await_output("ready", count=3)
+    run("ip", "link", "set", "port1", "down")
+    try:
+        power_off("nid001")
+        if marked_down:
+            set_down("nid001")
+        (job.folder / "go").touch()
+        eventually(lambda: len(list(job.folder.glob("wrote-*"))) == 3)
+    finally:
+        run("ip", "link", "set", "port1", "up")
+        reboot("nid001")
+
+
+def test_the_history_survives_the_first_node_and_the_job_resumes(submit, model):
+    job = submit("-N 3", "job.sbatch", "--mpi", "three.toml", model, tasks=1)
+    job.await_output("model: checkpoint")
+    reboot(job.await_output(r"model: runs from step 0 .*? on (nid\d+)"))
+    job.await_output("model: runs from step [1-9]")
+    job.finish_model()
+    assert "coupled@1" in job.history()
+
+
+@pytest.mark.parametrize("mode", [[], ["--mpi"]], ids=["tasks", "mpi"])
+def test_output_after_the_first_nodes_loss_is_kept(submit, mode):
+    program = """echo ready on $SLURMD_NODENAME; until [ -e go ]; do sleep 0.1; done
+                 seq 100000; echo complaint >&2; exec sleep 600"""
+    job = submit("-w nid00[1-4]", "job.sbatch", *mode, "three.toml", "sh", "-c", program, tasks=1,
+                 PSET_REQUEUES="0")
+    job.await_output("ready on", count=3)
+    power_off("nid001")
+    (job.folder / "go").touch()
+    try:
+        eventually(lambda: any("100000" in path.read_text() and "complaint" in path.read_text()
+                               for path in job.state().glob("output-*.log")))
+    finally:
+        reboot("nid001")
+
+
+@pytest.mark.parametrize("how, status", [("lost", 3), ("lost", 0), ("retired", 3)])
+def test_a_job_without_its_first_node_ends_by_its_tasks_exits(submit, how, status):
+    program = LEAVER[-1].replace("me.leave()", f"os._exit({status})")
+    program = program.replace("pset.Ended", "(pset.Ended, pset.Evicted)")
+    job = submit("-N 4", "job.sbatch", "three.toml", *LEAVER[:-1], program, tasks=1, PSET_GRACE="1")
+    job.await_status(r"spares left +1")
+    if how == "lost":
+        reboot(job.first_node())
+        eventually((job.state() / "ran-on").exists)
+    else:
+        job.pset("drain", job.first_node())
+        job.pset("retire", job.first_node())
+    eventually(lambda: len(list(job.folder.glob("met-2-*"))) == 3)
+    (job.folder / "go").touch()
+    eventually(lambda: not run("squeue", "--noheader"), 120)
+    assert f"with status {status}: every process has exited" in job.history()
+    assert not job.state(restarts=1).exists()
+
+
+@pytest.mark.parametrize("how", [pytest.param("set-down", marks=pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="Slurm kills the script")), "shutdown"])
+def test_a_job_is_requeued_if_its_first_node_is_taken_away_alive(submit, how):
+    job = submit("-N 4", "job.sbatch", "three.toml", *WORKER, tasks=1)
+    job.await_status(r"spares left +1")
+    if how == "set-down":
+        set_down(job.first_node())
+    else:
+        run("kill", *run("ip", "netns", "pids", job.first_node()).split(), check=False)
+    try:
+        eventually(lambda: job.restarts() or not run("squeue", "--noheader"))
+        if not job.restarts():
+            pytest.fail("it has ended")
+    finally:
+        reboot(job.first_node())
+    job.await_output("has begun", count=2)
+
+
+def test_an_outage_of_a_retired_first_node_ends_no_job(submit):
+    job = submit("-w nid00[1-4]", "job.sbatch", "three.toml", *LEAVER, tasks=1)
+    job.await_status(r"spares left +1")
+    job.pset("drain", "nid001")
+    job.pset("retire", "nid001")
+    eventually((job.state() / "first-daemon-gone").exists)
+    run("ip", "link", "set", "port1", "down")
+    try:
+        eventually(lambda: re.search("shows the job's end$", job.output(), re.M), 120)
+    finally:
+        run("ip", "link", "set", "port1", "up")
+    (job.folder / "go").touch()
+    eventually(lambda: not run("squeue", "--noheader"), 120)
+    assert (job.exit_status(), job.restarts()) == (0, 0)

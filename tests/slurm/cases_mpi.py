@@ -1,0 +1,54 @@
+"""The script with --mpi."""
+
+import re
+
+from slurm_site import set_down
+
+
+def test_mpi_with_no_spare_left_is_requeued_and_resumes(submit, model):
+    job = submit("-N 3 -w nid001", "job.sbatch", "--mpi", "three.toml", model, tasks=1,
+                 PSET_STALL="2s")
+    job.await_output("model: checkpoint")
+    set_down(job.await_output(r"model: runs from step 0 .* (nid\d+)"))
+    job.await_output("model: runs from step [1-9]")
+    job.finish_model()
+    assert "has had a vacant rank for 2s" in job.output()
+    assert job.state(restarts=1).exists()
+
+
+def test_rank_0_reads_the_jobs_input_on_whichever_node_it_runs(submit):
+    job = submit("-w nid002 --input three.toml", "job.sbatch", "--mpi", "one.toml",
+                 *(program := ["sh", "-c", 'echo "$SLURMD_NODENAME read $(wc -l)"; sleep 600']),
+                 tasks=1)
+    job.await_output("nid002 read 3")
+    more = submit("-w nid004", "add-nodes.sbatch", "--mpi", job.state(), *program, tasks=1)
+    job.await_status(r"spares left +1")
+    job.pset("drain", "nid002")
+    more.await_output("nid004 read 3")
+
+
+def test_what_a_rank_has_lost_is_in_the_status_that_slurm_gets(submit):
+    job = submit("-w nid001", "job.sbatch", "--mpi", "one.toml", "--linger=1s", "sh", "-c",
+                 "sleep 600 & exit", tasks=1)
+    assert job.exit_status() == 74
+
+
+def test_ranks_see_all_of_their_nodes_gpus(submit):
+    job = submit("-w nid001 -N 1 --gpus-per-task 1", "job.sbatch", "--mpi", "one.toml", "sh", "-c",
+                 "echo devices $CUDA_VISIBLE_DEVICES.", tasks=2)
+    assert job.await_output(r"devices (.*)\.") == "0,1"
+
+
+def test_a_hung_world_goes_on_from_memory_with_a_gpu_for_each_rank(submit):
+    job = submit("-w nid00[1-3] -N 3 --gpus-per-task 1", "job.sbatch", "--mpi", "four.toml",
+                 "--progress-limit=5s", "--keep=1M", "--gpus-per-rank=1", "--", "sh", "-c", """
+        if [ "$PSET_KEPT" ]; then
+            exec echo rank $PSET_WORLD_RANK has $(cat $PSET_KEEP/last/state) $CUDA_VISIBLE_DEVICES.
+        fi
+        echo state$PSET_WORLD_RANK >$PSET_KEEP/next/state
+        pset keep 7 && exec sleep 600""", tasks=2)
+    assert job.exit_status() == 0
+    assert sorted(re.findall(r"rank (\d) has (\w+) (.*)\.", job.output())) == [
+        (str(rank), f"state{rank}", str(rank % 2)) for rank in range(4)]
+    assert "progress" in job.history()
+    assert job.restarts() == 0
