@@ -2,11 +2,12 @@
 
 import json
 import shutil
+import time
 
 import pset
 import pytest
-from by_hand import Job, record_around
-from harness import PATIENCE_S, eventually
+from by_hand import ONE_RANK, Job, record_around
+from harness import BIN, PATIENCE_S, eventually
 
 
 @pytest.fixture
@@ -104,7 +105,7 @@ def test_the_job_waits_if_the_last_record_has_rotted_on_half_of_the_disks(job):
     eventually(lambda: "too many logs are lost" in job.pset(3, "status").stdout)
 
 
-def test_a_crash_while_only_the_founder_has_the_first_entry_loses_no_log(make_cluster):
+def crash_while_only_the_founder_has_the_first_entry(make_cluster):
     job = Job(make_cluster(), [1, 2, 3]).begin()
     eventually(lambda: all(b"coupled" in (job.dir(node) / "log").read_bytes()
                            for node in job.nodes))
@@ -113,6 +114,27 @@ def test_a_crash_while_only_the_founder_has_the_first_entry_loses_no_log(make_cl
         data = (log := job.dir(node) / "log").read_bytes()
         first = record_around(data, data.index(b"coupled"))
         log.write_bytes(data[:first.stop if node == 1 else first.start].ljust(len(data), b"\xa5"))
+    return job
+
+
+def test_a_crash_while_only_the_founder_has_the_first_entry_loses_no_log(make_cluster):
+    job = crash_while_only_the_founder_has_the_first_entry(make_cluster)
     for node in job.nodes:
         job.start(node)
     assert create(job, "ice") == 1
+
+
+@pytest.mark.xfail(reason="a disk keeps only its last yes", match="AssertionError: too many")
+def test_a_second_init_that_fails_takes_back_no_yes_to_the_first(make_cluster):
+    job = crash_while_only_the_founder_has_the_first_entry(make_cluster)
+    job.start(2), job.start(3)
+    logs = {log: log.read_bytes() for log in [job.dir(node) / "log" for node in (2, 3)]}
+    second = job.cluster.start([BIN / "pset", "init", "--dir", job.dir(2),
+                                "--layout", job.cluster.layout(ONE_RANK)])
+    eventually(lambda: all(log.read_bytes() != before for log, before in logs.items()))
+    time.sleep(1)  # for the census, if that write was of the start
+    second.kill()
+    job.start(1)
+    eventually(lambda: job.status(1).get("good_standing")
+               or "logs are lost" in job.pset(1, "status").stdout)
+    assert job.status(1).get("good_standing"), "too many logs are lost"
