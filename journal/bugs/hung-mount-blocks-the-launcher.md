@@ -9,5 +9,5 @@
   are used up.
 - **Test.** `test_a_hung_mount_stops_no_rank_that_does_not_need_it`, `test_a_launcher_whose_loop_is_blocked_is_replaced`,
   `test_a_node_whose_input_hangs_gives_way`, `test_a_bad_node_costs_no_job[restarted-hung_mount-*]`.
-- **Behind a wrapper.** Until `MPI_Init`, or for `--init-limit`, a thread looks each second for a process that sleeps on in one lookup of a path. That counts as a start that makes no step, also if it is
-  only a monitor's. `test_a_hung_mount_behind_a_wrapper_costs_no_job` shows it. A later hang takes `--progress-limit`.
+- **Behind a wrapper.** Until `MPI_Init`, or for `--init-limit`, a thread looks each second for a process that sleeps on in one lookup of a path. That counts as a start that makes no step, if
+  [the whole rank waits](helper-on-a-hung-mount-swaps-its-node.md). `test_a_hung_mount_behind_a_wrapper_costs_no_job` shows it. A later hang takes `--progress-limit`.

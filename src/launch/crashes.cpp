@@ -31,10 +31,6 @@ bool Crashes::note(const Ending& crash, Duration lifetime) {
          crashes_.size() >= size_t{kUnlikeFactor} * limit_;
 }
 
-bool Crashes::has_failed_start() const {
-  return std::ranges::any_of(crashes_, &Ending::lacks_program);
-}
-
 std::vector<int64_t> Crashes::pack() const {
   std::vector<int64_t> packed(crashes_.size());
   std::ranges::transform(crashes_, packed.begin(), &Ending::pack);

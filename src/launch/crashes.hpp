@@ -26,8 +26,6 @@ class Crashes {
   // Why the job ends, given what the last crash was.
   [[nodiscard]] std::string explain(std::string_view last) const;
   [[nodiscard]] size_t count() const { return crashes_.size(); }
-  // One of them was a start that failed.
-  [[nodiscard]] bool has_failed_start() const;
   // For a launcher that takes this one's place, and may be the only one in its world.
   [[nodiscard]] std::vector<int64_t> pack() const;
   void inherit(const std::vector<int64_t>& packed);

@@ -353,7 +353,8 @@ void Crew::count_delay(Time now) {
       !part.held && !part.stopped && now < leased_until_ && part.kill_all_at == kNever;
   const bool is_ready = part.wire_up.is_ready() && (!part.input || part.input->is_ready());
   const bool waits = answered < part.ranks.size() || (part.starting && !is_ready) ||
-                     (!part.starting && !have_ranks_run() && part.execs.is_one_stuck(now));
+                     (!part.starting && !have_ranks_run() &&
+                      part.execs.is_one_stuck(now, part.ranks, part.world.local.size()));
   const size_t steps = answered + (part.input ? part.input->steps() : 0);
   const bool has_moved = std::exchange(part.steps, steps) != steps;
   part.delay = is_free && waits && !has_moved ? part.delay + elapsed : Duration();

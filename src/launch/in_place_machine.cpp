@@ -316,7 +316,7 @@ void InPlaceMachine::replace(const Ending& ending, Duration lifetime) {
   const bool is_final = !ending.is_crash() && rank.id == ProcessId();
   if (is_idle && (is_final || idle_crashes_.note(ending, lifetime))) {
     effects_.emplace_back(Unfit{failure.describe(), failure.end().status});
-  } else if (is_final && !ending.lacks_program()) {  // a spare may have that
+  } else if (is_final) {
     speaks_ = true;
     effects_.emplace_back(EndJob{failure.end()});
   } else {

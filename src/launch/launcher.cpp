@@ -65,6 +65,10 @@ class Launcher {
     }
     if (const Result<> opened = membership_->open(); !opened) return tl::unexpected(opened.error());
     while (true) {
+      if (owes_output_ && output_.is_drained()) {
+        owes_output_ = false;
+        supervision_.set_stake(Stake::kMembers);
+      }
       // Our arrival stands if this node is lost, and the job must then not wait for its report.
       if (has_finished_ && output_.is_drained() && crew_.doubt().empty()) {
         has_finished_ = false;
@@ -254,7 +258,7 @@ class Launcher {
   void carry_out(const Effect& effect) {
     std::visit(Overloaded{
                    [&](const StartRanks& start) {
-                     has_finished_ = false;
+                     has_finished_ = owes_output_ = false;
                      was_port_taken_ = is_root_port_taken(machine_.world());
                      if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
                      watch_over(machine_.world());
@@ -287,8 +291,15 @@ class Launcher {
   }
 
   void kill_ranks(Time now) {
-    // The job will not wait for a node that it has replaced.
-    if (gate_.does_output_hang(now)) output_.note_loss("a write to its file hangs");
+    // The job would not wait for a node that it has replaced. InPlace sets the stake itself.
+    const bool hangs = gate_.does_output_hang(now);
+    if (hangs && plan_.in_place) {
+      output_.note_loss("a write to its file hangs");
+    } else if (hangs) {
+      owes_output_ = true;
+      supervision_.set_stake(Stake::kResults);
+      supervision_.send();
+    }
     crew_.kill(now, membership_->spare_leavers());
   }
 
@@ -347,6 +358,7 @@ class Launcher {
   std::optional<int> ended_with_;
   std::optional<Quit> quit_;
   bool has_finished_ = false;  // its ranks have, and their output may be on its way
+  bool owes_output_ = false;   // of ranks that were killed while a write hung
   bool suspending_ = false;    // once the machine has stopped the ranks
 };
 

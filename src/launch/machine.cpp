@@ -72,12 +72,15 @@ void Machine::on(Met& met) {
     effects_.emplace_back(EndJob{*end});
     return;
   }
-  if (crashes_.has_failed_start()) doubt_.reset();  // an old member has found the same
+  follows_failed_start_ =
+      !met.crashes.empty() && Ending::unpack(met.crashes.back()).lacks_program();
+  if (follows_failed_start_) doubt_.reset();  // an old member has found the same
   if (doubt_) return on(Unfit{doubt_->why});
   const std::string cause = cause_of(met, has_same_members(met.world));
   if (met.world.restarts > 0 && !has_same_members(met.world)) has_newcomers_ = true;
-  const Duration pause =
-      met.world.in_place && ending_.lacks_program() ? kPauseAfterFailedStart : retries_.pause();
+  // The job has gone on without this node since its start failed, so it comes back as a newcomer.
+  if (!world_.in_place && ending_.lacks_program() && met.world.restarts > world_.restarts + 1)
+    has_run_ = in_first_world_ = false;
   held_until_ = kNever;
   released_ = false;
   world_ = std::move(met.world);
@@ -95,7 +98,8 @@ void Machine::on(Met& met) {
     effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
                                           to_string(world_.set), world_.size(), cause)});
   }
-  effects_.emplace_back(StartRanks{met.least.status, pause, suspicion_.reason(), crashes_.pack()});
+  effects_.emplace_back(
+      StartRanks{met.least.status, retries_.pause(), suspicion_.reason(), crashes_.pack()});
 }
 
 std::optional<End> Machine::judge(const Met& met) {
@@ -136,7 +140,7 @@ void Machine::on(const RankExited& exited) {
     fail_after_end({exited.killed ? Kind::kSignalled : Kind::kExited, exited.rank, exited.status});
   }
   if (!has_ranks() || exit_status_ || doubt_) return;
-  if (never_ran(exited) && is_newcomer() && !crashes_.has_failed_start()) {
+  if (never_ran(exited) && is_newcomer() && !follows_failed_start_) {
     doubt_ = {
         explain_start(exited.rank, exited.status),
         clocks_.now + (clocks_.now - started_) + 3 * policy_.ride_through + 2 * kTickInterval};
@@ -189,12 +193,14 @@ void Machine::on(RanksGone gone) {
   phase_ = Phase::kDoubting;
 }
 
-// Only a try on another node shows whose fault a failed start is. Each try counts as a crash, so a
-// program that starts nowhere ends the job after a few.
+// Only a try on another node shows whose fault a failed start is. The first world gets none: its
+// script may have a mistyped step that a second run skips.
 bool Machine::give_way() {
-  if (!ending_.lacks_program() || world_.in_place) return false;
+  if (!ending_.lacks_program() || world_.in_place || world_.restarts == 0) return false;
+  // One fault may take the program from many members. Only spares show that it starts nowhere.
+  const bool is_news = !follows_failed_start_ || is_newcomer();
   Crashes counted = crashes_;
-  if (counted.note(ending_, {})) return false;
+  if (is_news && counted.note(ending_, {})) return false;
   effects_.emplace_back(GiveWay{explain_start(ending_.rank, ending_.status), counted.pack()});
   return true;
 }

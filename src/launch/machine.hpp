@@ -215,10 +215,6 @@ class Machine {
   // stopped for this long, and their peers may have given up on them.
   static constexpr Duration kLongStop = std::chrono::seconds(5);
 
-  // In place, a block that could not start is tried again after this, so that other nodes' ranks
-  // can fill the set before its tries have ended the job.
-  static constexpr Duration kPauseAfterFailedStart = std::chrono::seconds(2);
-
   explicit Machine(const Policy& policy)
       : policy_(policy),
         crashes_(policy.max_crashes),
@@ -316,6 +312,8 @@ class Machine {
   bool confirmed_ = false;          // their world, since they were last stopped
   bool has_newcomers_ = false;      // some world has had, and they may still be new
   std::optional<Doubt> doubt_;
+  // A node was swapped out of the last world, since the program could not start there.
+  bool follows_failed_start_ = false;
   std::set<int64_t> checkpoints_;  // that worlds have begun with
   bool in_first_world_ = false;    // of the job, this launcher had a part
   bool has_run_ = false;           // ranks of an earlier world did, here

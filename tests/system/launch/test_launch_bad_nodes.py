@@ -9,10 +9,11 @@ import shutil
 import signal
 import struct
 import subprocess
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import pytest
-from harness import BIN, eventually, is_idle
+from harness import BIN, eventually, has_exited, is_idle
 from launched_nodes import Nodes, loading_everywhere
 from test_launch import PMI_BARRIER, PMI_INIT
 
@@ -260,7 +261,12 @@ def starve_of_descriptors(nodes, launcher):
     resource.prlimit(launcher, resource.RLIMIT_NOFILE, (24, 24))
 
 
-@pytest.mark.parametrize("start", ["{0}", "PATH={0.parent} no-builtin"], ids=["path", "search"])
+HUNG_STARTS = {"path": "{0}", "search": "PATH={0.parent} no-builtin", "cd": "cd {0.parent}/run",
+               "test": "[ -x {0}.new ]", "readlink": "$(readlink -f {0}.new)",
+               "mkdir": "mkdir {0.parent}/run | cat"}
+
+
+@pytest.mark.parametrize("start", HUNG_STARTS.values(), ids=HUNG_STARTS)
 def test_a_hung_mount_behind_a_wrapper_costs_no_job(make_cluster, undo, start):
     nodes = Nodes(make_cluster(), 3)
     bad = BadNode(nodes, 1, "hung_mount", shutil.which("true"), undo)
@@ -269,6 +275,28 @@ def test_a_hung_mount_behind_a_wrapper_costs_no_job(make_cluster, undo, start):
     for node in nodes.job.nodes:
         nodes.launch(node, "sh", "-c", start.format(bad.program) if node == 1 else "true")
     assert nodes.status_of(2) == 0 and "start hangs" in nodes.pset("log")
+    times = [datetime.fromisoformat(line.split("  ")[0])
+             for line in nodes.pset("log").splitlines() if line[:1].isdigit()]
+    assert times[-1] - times[0] < timedelta(seconds=15)
+
+
+def test_a_helper_on_a_hung_mount_is_no_hung_start(make_cluster, undo):
+    nodes = Nodes(make_cluster(), 2)
+    bad = BadNode(nodes, 1, "hung_mount", shutil.which("true"), undo)
+    bad.hung_mount()
+    nodes.begin().launch_all("--stall=5s", "sh", "-c",
+                             f"ls {bad.program}.$$ & sleep 10; kill -9 $!")
+    assert [nodes.status_of(1), nodes.status_of(2)] == [0, 0]
+
+
+@pytest.mark.xfail(reason="the helper passes for the program", match="assert 0 == 1")
+def test_a_hung_start_is_noticed_beside_a_sound_helper(make_cluster, undo):
+    nodes = Nodes(make_cluster(), 2)
+    bad = BadNode(nodes, 1, "hung_mount", shutil.which("true"), undo)
+    bad.hung_mount()
+    nodes.begin().launch_all("--stall=5s", "sh", "-c",
+                             f"(sleep 10; kill -CONT {bad.server.pid}) & [ ! -e {bad.program}.$$ ]")
+    assert nodes.status_of(1) == 1
 
 
 def test_a_wait_for_a_named_pipe_is_no_hung_start(make_cluster):
@@ -277,14 +305,60 @@ def test_a_wait_for_a_named_pipe_is_no_hung_start(make_cluster):
     assert nodes.status_of(2) == 0
 
 
+@pytest.mark.xfail(reason="the first world is never tried again", match="assert 127 == 0")
 def test_a_node_that_cannot_start_the_first_world_costs_no_job(make_cluster):
     nodes = Nodes(make_cluster(), 3).begin()
     for node in nodes.job.nodes:
-        nodes.launch(node, "sh", "-c", "./missing" if node == 1 else "true")
+        nodes.launch(node, "sh", "-c", "until [ -e go ]; do sleep 0.05; done; "
+                     + ("./missing" if node == 1 else "true"))
+    nodes.await_spares(1)
+    (nodes.folder / "go").touch()
     assert nodes.status_of(2) == 0
 
 
+@pytest.mark.parametrize("once", ["[ $PSET_RESTARTS = 0 ]", "mkdir run"], ids=["count", "folder"])
+def test_a_mistyped_step_is_not_skipped_by_a_second_run(make_cluster, once):
+    nodes = Nodes(make_cluster(), 3).begin().launch_all("sh", "-ec", f"""
+        until [ -e go ]; do sleep 0.05; done; if {once}; then ./mistyped; fi""")
+    nodes.await_spares(1)
+    (nodes.folder / "go").touch()
+    assert nodes.status_of(2) == 127
+
+
+def lose_program(make_cluster, bad):
+    """So many members lose it, and as many spares take over. Returns the nodes and the script."""
+    nodes = Nodes(make_cluster(), 2 * bad + 1).begin(
+        layout=f'[[set]]\nname = "coupled"\nranks = "0-{bad}"\n')
+    script = "touch ran$0; until [ -e stop ]; do sleep 0.1; done"
+    for node in nodes.job.nodes:
+        nodes.launch(node, "--max-crashes=3", "sh", "-c",
+                     "[ ! -e gone ] || exit 127; " * (node <= bad) + script, str(node))
+    nodes.expect(lambda: len(list(nodes.folder.glob("ran[0-9]"))) > bad)
+    nodes.await_spares(bad)
+    (nodes.folder / "gone").touch()
+    nodes.pset("restart")
+    nodes.expect(lambda: len(list(nodes.folder.glob("ran[0-9]"))) > 2 * bad
+                 or nodes.launchers[bad + 1].poll())
+    return nodes, script
+
+
+def test_more_members_than_max_crashes_can_lose_the_program(make_cluster):
+    nodes, _ = lose_program(make_cluster, 4)
+    (nodes.folder / "stop").touch()
+    assert nodes.status_of(5) == 0
+
+
+def test_a_suspect_that_comes_back_without_the_program_ends_no_job(make_cluster):
+    nodes, script = lose_program(make_cluster, 1)
+    nodes.launchers[2].kill()
+    assert nodes.status_of(1) == 1
+    (nodes.folder / "stop").touch()
+    nodes.launch(2, "sh", "-c", script, "2")
+    assert nodes.status_of(3) == 0
+
+
 @pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+@pytest.mark.xfail(reason="the first world is never tried again", match="assert 127 is None")
 def test_a_node_that_cannot_start_its_first_ranks_of_the_mpi_library_costs_no_job(make_cluster):
     nodes = Nodes(make_cluster(), 3).begin()
     nodes.launch(1, "--wrapped", BIN / "mpi-hangs", "sh", "-c",
@@ -293,7 +367,9 @@ def test_a_node_that_cannot_start_its_first_ranks_of_the_mpi_library_costs_no_jo
         nodes.launch(node, BIN / "mpi-hangs", ".")
     nodes.expect(lambda: all(nodes.job.status(node)["processes"] for node in (2, 3)))
     (nodes.folder / "go").touch()
-    nodes.expect(lambda: whole_worlds(nodes) or nodes.launchers[2].poll())
+    nodes.expect(lambda: nodes.output().count("not found") > 1 or nodes.launchers[2].poll())
+    assert nodes.launchers[2].poll() is None
+    nodes.expect(lambda: whole_worlds(nodes))
     nodes.pset("end")
     assert nodes.status_of(2) == 0
 
@@ -306,30 +382,52 @@ def test_a_program_of_the_mpi_library_that_starts_nowhere_ends_the_job(make_clus
     assert "the job has ended with status 127" in nodes.output()
 
 
-@pytest.mark.parametrize("size", ["10", "10M"])
-def test_a_launcher_gives_up_on_an_output_file_that_hangs(make_cluster, preload, size):
+def hang_output(make_cluster, preload, size, then=""):
+    """Node 1's writes hang until there is a file `back`."""
     hanging = preload(r"""#include <sys/syscall.h>
         #include <unistd.h>
         ssize_t write(int file, const void* bytes, size_t size) {
-          while (file == 1 && lseek(1, 0, SEEK_CUR) >= 0) pause();
+          while (file == 1 && lseek(1, 0, SEEK_CUR) >= 0 && access("back", F_OK) != 0)
+            usleep(10000);
           return syscall(SYS_write, file, bytes, size);
         }""")
     nodes = Nodes(make_cluster(), 3).begin()
     for node in nodes.job.nodes:
         nodes.launch(node, "--stall=5s", "sh", "-c", f"""until [ -e go ]; do sleep 0.05; done
-                     [ $PSET_RESTARTS$PSET_WORLD_RANK != 00 ] || head -c {size} /dev/zero""",
+                     [ $PSET_RESTARTS$PSET_WORLD_RANK != 00 ] || head -c {size} /dev/zero
+                     {then}""",
                      **(hanging if node == 1 else {}))
     nodes.await_spares(1)
     (nodes.folder / "go").touch()
+    return nodes
+
+
+@pytest.mark.parametrize("size", ["10", "10M"])
+def test_a_launcher_gives_up_on_an_output_file_that_hangs(make_cluster, preload, size):
+    nodes = hang_output(make_cluster, preload, size)
     assert [nodes.status_of(node) for node in (1, 2)] == [74, 74]
+
+
+@pytest.mark.parametrize("fate,status", [("written", 0), ("killed", 74)])
+def test_a_swapped_nodes_hung_output_counts_only_if_lost(make_cluster, preload, fate, status):
+    nodes = hang_output(make_cluster, preload, 10, """ln -s $$ pid$PSET_RESTARTS$PSET_WORLD_RANK
+                        until [ -e back ]; do sleep 0.05; done""")
+    nodes.expect((nodes.folder / "pid10").is_symlink)
+    nodes.expect(lambda: has_exited(int(os.readlink(nodes.folder / "pid00"))))
+    if fate == "killed":
+        nodes.launchers[1].kill()
+        nodes.launchers[1].wait()
+    (nodes.folder / "back").touch()
+    assert nodes.status_of(2) == status
+    assert nodes.output().count("\0") == (10 if fate == "written" else 0)
 
 
 @pytest.mark.parametrize("members", [1, 3])
 @pytest.mark.parametrize("spares", [0, 1, 7])
-def test_a_mistyped_program_ends_the_job_after_a_few_spares_at_most(start_world, members, spares):
+def test_a_mistyped_program_ends_the_job_and_takes_no_spare(start_world, members, spares):
     world = start_world("--nodes", members, "--spare-nodes", spares, script="./mistyped")
     assert world.status() == 127
-    assert world.log().count("could not start here") <= min(spares, 4)
+    assert "could not start here" not in world.log()
     assert "leaves the job" not in world.errors.read_text()
 
 

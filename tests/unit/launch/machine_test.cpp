@@ -115,6 +115,7 @@ TEST_F(MachineTest, AProgramThatNeverRanAnywhereEndsTheJob) {
 
 TEST_F(MachineTest, AFailedStartEndsTheJobOnlyOnceNoSpareTakesOver) {
   begin();
+  ASSERT_EQ(crash(0, SIGKILL), "start");
   EXPECT_EQ(step(RankExited{2, 127}), "kill");
   EXPECT_EQ(step(RanksGone{.ran = false}), "give-way");
   EXPECT_EQ(run_for(5s), "");

@@ -1,0 +1,7 @@
+# Output that was written late gave 74
+
+- **Found by** a model tester. A file server was away for over `--stall`, and the job had a spare.
+- **Cause.** The launcher noted the loss at its swap, since the job does not wait for a replaced node.
+- **Fix.** It puts results at stake until they are written, so the job's status waits for its word.
+- **Cost.** If that launcher freezes meanwhile, the status waits too. With the MPI library the swap still gives 74.
+- **Test.** `test_a_swapped_nodes_hung_output_counts_only_if_lost`.
