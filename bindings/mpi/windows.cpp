@@ -217,9 +217,17 @@ int free_now(MPI_Win handle) {
   return free(handle);
 }
 
-void forget(void* key) {
+// Open MPI tries for ever to send the rest of a cut transfer through them.
+void keep_channels(const std::shared_ptr<Window>& window, MPI_Win handle) {
   const std::scoped_lock lock(mutex);
-  windows.erase(key);
+  for (const auto& [key, owner] : windows) {
+    if (owner == window && key != handle) ++references_to(key);
+  }
+}
+
+void forget(const std::shared_ptr<Window>& window) {
+  const std::scoped_lock lock(mutex);
+  std::erase_if(windows, [&](const auto& entry) { return entry.second == window; });
 }
 
 }  // namespace
@@ -319,18 +327,15 @@ int opal_btl_base_am_rdma_create(void* transport, uint32_t flags, bool lacks_key
   return error;
 }
 
-int opal_btl_base_am_rdma_destroy(void* channel) {
-  static const auto destroy = original(opal_btl_base_am_rdma_destroy, __func__);
-  forget(channel);
-  return destroy(channel);
-}
-
 int ompi_osc_rdma_free(MPI_Win handle) {
   static const auto free = original(ompi_osc_rdma_free, __func__);
   // It would use a communicator whose making the fault has failed.
   if (being_made && being_made->generation->is_damaged()) return MPI_SUCCESS;
-  forget(handle);
-  return free(handle);
+  const std::shared_ptr<Window> window = window_of(handle);
+  if (window && window->is_damaged) keep_channels(window, handle);
+  const int error = free(handle);
+  forget(window);
+  return error;
 }
 
 // These say that earlier transfers are complete, or that a lock is held or an epoch open.

@@ -139,6 +139,21 @@ static void slow_transfer(void) {
   rebuild();
 }
 
+/* The target dies amid long reads, and all free the window. */
+static void free_after_a_cut(void) {
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Win_create(cells, sizeof cells, sizeof *cells, MPI_INFO_NULL, comms[0], &window);
+  MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+  if (rank == TARGET) slow_until = MPI_Wtime() + 3600;
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  for (int get = 0; rank == ORIGIN && get < 100; ++get)
+    MPI_Get(cells, CELLS, MPI_INT, TARGET, 0, CELLS, MPI_INT, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == TARGET) raise(SIGKILL);
+  MPI_Win_free(&window);
+  rebuild();
+}
+
 static int note_deletion(MPI_Win window, int key, void* deleted, void* state) {
   (void)window, (void)key, (void)state;
   *(int*)deleted = 1;
@@ -195,6 +210,10 @@ static void perform(const char* play) {
   if (strncmp(play, "version_in_", 11) == 0) deserted_epoch(play + 11, 0);
   if (strcmp(play, "contended_lock") == 0 && pset_set_version(whole) == 1) contended_lock();
   if (strcmp(play, "slow_transfer") == 0) slow_transfer();
+  if (strcmp(play, "cut") == 0) {
+    if (pset_set_version(whole) == 1) free_after_a_cut();
+    MPI_Iprobe(0, 0, MPI_COMM_SELF, (int[]){0}, MPI_STATUS_IGNORE);
+  }
   if (strcmp(play, "free") == 0) free_amid_a_transfer();
   if (strncmp(play, "death_in_", 9) == 0 && pset_set_version(whole) == 1)
     transfers_beside_a_death(play + 9);
