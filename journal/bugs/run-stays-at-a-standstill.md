@@ -1,8 +1,7 @@
-# pset run stayed while all members slept until a repair
+# pset run stays while all members sleep until a repair (open)
 
 - **Found by** a model's review.
-- **Showed as** a hang after a task's exit, with no spare.
-- **Cause.** Only a stuck meeting was an obstacle.
-- **Fix.** A standstill is one too, as for `pset wait --stall`.
-- **Cost.** Members that all have a thread in `pset_wait` beside a vacancy, and use next to no CPU for `--patience`, are ended.
-- **Test.** `test_pset_run_ends_a_job_whose_members_all_sleep_until_a_repair`.
+- **Shows as** a hang after a task's exit, with no spare.
+- **Cause.** Only a stuck meeting is an obstacle.
+- **A failed attempt.** A standstill counted too, as for `pset wait --stall`. A model tester then lost a working job with no fault: its rank had a thread in `pset_wait`, and a child that computed. That is worse, so it was undone.
+- **Test.** `test_pset_run_ends_a_job_whose_members_all_sleep_until_a_repair`, expected to fail.

@@ -58,7 +58,7 @@ std::string obstacle(const Result<Daemon>& daemon, bool starting) {
       return fmt::format("{} had a vacant rank and no spare for it", to_text(stuck.set));
     }
   }
-  return status.standstill ? "every member waited for a vacant rank" : "";
+  return "";
 }
 
 // Daemons linger only to pass the end on.
