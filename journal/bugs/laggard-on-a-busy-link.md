@@ -29,7 +29,7 @@ A cure needs one sender at a time for a laggard, which pushes and pulls that don
   It has one pull out: only the last pull's answer brings the next, and none is repeated while long messages arrive. The archive waits while the lag shrinks or the next entry arrives.
 - **Result,** with real daemons on 10 Mbit/s, three quarters full. After each of three restarts the old code stayed 22 to 46 entries behind. The new was within 6 after 3 to 4 s,
   and fell back by up to 18 with each stretch of archive. After a pause of 3 s it takes 10 s, which is the backlog divided by the link's spare rate.
-- **Tests.** `Puller.*`, `SlowLinks.ALaggardThatPulls…`, and `test_a_restarted_daemon_catches_up_over_a_link_that_is_three_quarters_full`.
+- **Tests.** `Puller.*` and `SlowLinks.ALaggardThatPulls…`. On real daemons, `test_a_paused_daemon_catches_up_over_a_busy_link[10]` still fails now and then. A looser test in its place passed without the fix too, and was dropped.
 - **Cost.** A field in each reply. A laggard's lost pull is repeated up to 800 ms after the last piece, where it was 400. A round that needs its vote just as it has caught up can wait for its repeat.
 - **Still open.** A trace shows that the load fills 8 Mbit/s to 94%, and not to 81%. With no byte sent twice the daemon stays 12 to 30 entries behind there, since even a snapshot is that old.
   Only a coordinator that slows changes would cure it. `test_open_fault[AnOutageOfANearlyFull]` replaces the two cases that failed now and then.

@@ -9,6 +9,6 @@
   All of these together would weaken the detector under packet loss, where their number keeps a node from eviction.
 - **Narrowed** by [one sender at a time](laggard-on-a-busy-link.md#one-sender-at-a-time). A trace had shown three peers' chains of answers side by side, since each answer brought a new pull.
   A daemon that pulls also leaves the coordinator's watch to others, which took its pongs from 50 a second to 2, and its parent allows for its round trip before probing it.
-  Of six outages of 0.2 to 2 s, four were then made up for within 8 s. After the others the lag stayed at 20 to 57 entries, where it had grown without end.
+  Of six outages of 0.2 to 2 s, four were then made up for within 8 s. After the others the lag stayed at 20 to 57 entries, where it had grown without end. A model tester still saw it grow, in one run of two.
 - **Left.** Observers' copies of each Beat and Decision take about a fifth of such a link.
 - **Test.** `test_open_fault[AShortOutageOfAVerySlow]`, in the simulator. The test with real daemons failed only now and then.

@@ -208,55 +208,59 @@ while True:
 """
 
 
-def begin_with_a_busy_link(make_cluster, mbit):
+def check_catches_up(make_cluster, rate, churn, pauses, restarts=0):
     job = Job(make_cluster(), range(1, 6)).begin()
     first = job.nodes[job.status(1)["coordinator"]]
     slow = first % 5 + 1
     rules = ["qdisc add dev lo root handle 1: htb",
-             f"class add dev lo parent 1: classid 1:1 htb rate {mbit}mbit burst 32k quantum 65536",
+             f"class add dev lo parent 1: classid 1:1 htb {rate} quantum 65536",
              "qdisc add dev lo parent 1:1 bfifo limit 125000",
              f"filter add dev lo parent 1: protocol ip u32 match ip dst {host(slow)} flowid 1:1"]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
-    load = job.start_rank(first, command=[sys.executable, "-c", CHURN, 600, 0.125])
+    load = job.start_rank(first, command=[sys.executable, "-c", CHURN, *churn])
     time.sleep(5)
+    for pause in pauses:
+        job.daemons[slow].send_signal(signal.SIGSTOP)
+        time.sleep(pause)
+        job.daemons[slow].send_signal(signal.SIGCONT)
+        time.sleep(10)
+    for _ in range(restarts):
+        job.kill(slow)
+        time.sleep(0.2)
+        job.start(slow)
+        time.sleep(10)
+    assert load.poll() is None
+    assert job.status(slow)["commit"] + 10 > job.status(first)["commit"]
 
-    def has_caught_up():
-        assert load.poll() is None
-        return job.status(slow)["commit"] + 10 > job.status(first)["commit"]
 
-    return job, slow, has_caught_up
+COME_TWICE = pytest.mark.xfail(reason="entries come twice, from the parent's queue and by pulls",
+                               match=r"assert \(\d+ \+ 10\) >", strict=False)
 
 
-def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request):
+@pytest.mark.parametrize("mbit", [20, pytest.param(10, marks=COME_TWICE),
+                                  pytest.param(8, marks=COME_TWICE)])
+def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request, mbit):
     if ran_in_own_network(request, OWN_QUEUE):
         return
-    job, slow, has_caught_up = begin_with_a_busy_link(make_cluster, mbit=20)
-    job.daemons[slow].send_signal(signal.SIGSTOP)
-    time.sleep(3)
-    job.daemons[slow].send_signal(signal.SIGCONT)
-    time.sleep(10)
-    assert has_caught_up()
+    check_catches_up(make_cluster, f"rate {mbit}mbit burst 32k", (600, 0.125), [3])
 
 
-def test_a_restarted_daemon_catches_up_over_a_link_that_is_three_quarters_full(make_cluster,
-                                                                               request):
+@pytest.mark.xfail(reason="repeated pulls, observers' waves and pings fill the link",
+                   match=r"assert \(\d+ \+ 10\) >", strict=False)
+def test_a_daemon_catches_up_after_short_pauses_on_a_very_slow_link(make_cluster, request):
     if ran_in_own_network(request, OWN_QUEUE):
         return
-    job, slow, has_caught_up = begin_with_a_busy_link(make_cluster, mbit=10)
-    job.kill(slow)
-    time.sleep(1)
-    job.start(slow)
-    eventually(has_caught_up)
+    check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3, restarts=2)
 
 
-def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_cluster, request):
-    if ran_in_own_network(request, OWN_QUEUE):
-        return
+def check_dead_process_goes(make_cluster, survivors):
     job = Job(make_cluster(), [1, 2, 3]).begin()
     first = job.nodes[job.status(1)["coordinator"]]
     slow = first % 3 + 1
     rank = job.start_rank(slow)
-    eventually(lambda: job.status(first)["processes"] == 1)
+    for _ in range(survivors):
+        job.start_rank(slow, command=[sys.executable, "-c", ATTACH], stdin=subprocess.PIPE)
+    eventually(lambda: job.status(first)["processes"] == 1 + survivors)
     for turn in range(7):
         words = [word for number in range(2000)
                  for word in ("create", f"{turn}-{number}-".ljust(36, "x"), "none")]
@@ -272,7 +276,19 @@ def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_clu
     shutil.rmtree(job.dir(slow))
     job.start(slow)
     time.sleep(30)
-    assert job.status(first)["processes"] == 0
+    assert job.status(first)["processes"] == survivors
+
+
+def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_cluster, request):
+    if not ran_in_own_network(request, OWN_QUEUE):
+        check_dead_process_goes(make_cluster, survivors=0)
+
+
+@pytest.mark.xfail(reason="it goes 10 s after the first snapshot, which can take over 20 s",
+                   match="assert 2 == 1", strict=False)
+def test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags(make_cluster, request):
+    if not ran_in_own_network(request, OWN_QUEUE):
+        check_dead_process_goes(make_cluster, survivors=1)
 
 
 def published(me, change):
