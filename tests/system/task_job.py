@@ -50,8 +50,12 @@ def forbid_pidfds():
     """As on Linux 4.18, for this thread and all that it starts."""
     load_number, jump_if_equal, give, pidfd_open = 0x20, 0x15, 0x06, 434
     fail, allow, no_new_privileges, set_seccomp, as_filter = 0x50000, 0x7fff0000, 38, 22, 2
+    setsockopt = {"x86_64": 54, "ppc64le": 339}.get(os.uname().machine, 208)
+    third_argument, pass_pidfd = 32, 76
     steps = [(load_number, 0, 0, 0), (jump_if_equal, 0, 1, pidfd_open),
-             (give, 0, 0, fail | errno.ENOSYS), (give, 0, 0, allow)]
+             (give, 0, 0, fail | errno.ENOSYS), (jump_if_equal, 0, 3, setsockopt),
+             (load_number, 0, 0, third_argument), (jump_if_equal, 0, 1, pass_pidfd),
+             (give, 0, 0, fail | errno.ENOPROTOOPT), (give, 0, 0, allow)]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
     prctl = ctypes.CDLL(None).prctl
     assert prctl(no_new_privileges, 1, 0, 0, 0) == 0
