@@ -60,6 +60,8 @@ def test_a_sleeper_that_saw_a_lost_commit_is_told_though_that_place_is_compacted
     for node in range(3):
         cluster.restart_daemon(node)
     eventually(lambda: cluster.pset("release").returncode == 0)
+    # Until the busy sets are vacant, a spare would go to the vacancy in "coupled".
+    eventually(lambda: cluster.version(f"{'busy' * 9}0") > 1)
     job.me = pset.attach(cluster.node(0), role=pset.Role.SPARE)
     for worker in job.workers.values():
         worker.kill()
