@@ -1,8 +1,7 @@
-# A second program's SIGTERM from outside gave 0
+# A second program that gets SIGTERM from outside passes for a monitor (open)
 
-- **Found by** a model's review.
-- **Showed as** status 0 when it came before `MPI_Init`.
-- **Cause.** Only SIGKILL needed a sender among the ranks to be excused.
-- **Fix.** So do SIGTERM, SIGINT and SIGHUP, unless the launcher sent them.
-- **Cost.** A monitor with MPI calls that is ended without the C library's `kill` restarts the world.
-- **Test.** `test_a_second_program_that_is_killed_from_outside_has_crashed[SIGTERM]`.
+- **Found by** a model tester.
+- **Shows as** status 0, if the signal comes before its `MPI_Init` and while the first runs.
+- **A failed attempt.** Such a death counted unless a rank had called `kill`. Another model tester ended a monitor with `killall`, and with a parent-death signal. pset sees neither,
+  so a sound job ran five times and gave 143. That takes only plain use, and was undone.
+- **Test.** `test_a_second_program_that_is_killed_from_outside_has_crashed[SIGTERM]`, expected to fail.

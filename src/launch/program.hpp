@@ -25,7 +25,7 @@ class RankProgram {
   void hear(pid_t sender, const Report& report, Time sent, Descriptor pidfd = {});
   // Of any process; it may be another rank's.
   void note_reaped(const Exit& exit, Time now);
-  // A process of this rank, or else of another, dismisses `target`, which is as kill() takes it.
+  // A process of this rank, or else of another, sends SIGKILL. `target` is as kill() takes it.
   void note_kill(pid_t target, bool is_ours);
   void note_first(pid_t pid) { history_.first = pid; }
   void note_first_end(const Exit& exit, Time now);

@@ -30,10 +30,7 @@ void Ranks::signal(int signal, Time sent_to_all) {
     return;
   }
   const bool asks = signal != SIGKILL;
-  if (asks) {
-    asked_ = true;
-    for (Rank& rank : ranks_) rank.program.note_kill(0, false);
-  }
+  if (asks) asked_ = true;
   if (have_it) return;
   owe_to_starting(signal);
   // By group, so that no process that is being forked misses it, and none gets it twice.

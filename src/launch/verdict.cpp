@@ -3,8 +3,6 @@
 #include <csignal>
 #include <span>
 
-#include "local/rank_report.hpp"
-
 namespace pset::launch {
 namespace {
 
@@ -39,8 +37,10 @@ std::span<const ProcessRecord> last_turn(const RankHistory& rank) {
 bool is_second_program(const ProcessRecord& process, const RankHistory& rank) {
   if (!process.is_wrappers || !process.end) return false;
   const int status = process.end->exit.value_or(Exit()).status;
-  if (std::ranges::count(kDismissals, status, status_for) == 0) return true;
-  return !process.is_dismissed && (!rank.first_end || process.end->time < rank.first_end->time);
+  if (status == status_for(SIGKILL))
+    return !process.is_dismissed && (!rank.first_end || process.end->time < rank.first_end->time);
+  constexpr std::array kRequests{SIGTERM, SIGINT, SIGHUP};
+  return std::ranges::count(kRequests, status, status_for) == 0;
 }
 
 std::optional<Verdict> first_failure(const RankHistory& rank, const VerdictRules& rules) {

@@ -39,7 +39,7 @@ struct ProcessRecord {
   bool stands_aside = false;    // it ran beside a caller of MPI_Init, and is none
   bool overlaps = false;        // it called that while another caller ran
   bool is_cut_short = false;    // by the launcher, so its end tells nothing
-  bool is_dismissed = false;    // a rank's process or the launcher has signalled it to end
+  bool is_dismissed = false;    // a rank's process has sent it SIGKILL
 
   // It runs, and the rank has not finished while it does.
   [[nodiscard]] bool is_awaited() const {

@@ -23,9 +23,6 @@ constexpr std::array kWarnings{SIGUSR1, SIGUSR2, SIGXCPU, SIGALRM, SIGURG};
   return std::ranges::count(kWarnings, signal) > 0;
 }
 
-// With these, a script ends a process that it no longer needs.
-inline constexpr std::array kDismissals{SIGKILL, SIGTERM, SIGINT, SIGHUP};
-
 // Holds "POSITION:SIZE:WARDEN:SOCKET". SIZE is what MPI_COMM_WORLD's must be, or 0 for any. The
 // last two name sockets, and a task has no WARDEN.
 constexpr const char* kLauncherVariable = "PSET_LAUNCHER";
@@ -54,7 +51,7 @@ struct Report {
     kSharedHandler,   // as kLibraryHandler, but that one function may also be meant for the warning
     kFinalized,       // it has left its PMIx server
     kAttached,        // only to a task's supervisor: `value` is its id, `child` half of the job's
-    kKills,           // it is about to send one of kDismissals to `child`, as kill() takes that
+    kKills,           // it is about to send SIGKILL to `child`, which is as kill() takes it
     kToldToStop       // likewise only to that: the sender has taken the signal `value`
   };
 

@@ -36,10 +36,9 @@ int tell_of_unnamed(int status) {
   return status;
 }
 
-// A script may end its own monitor so, while the same signal from outside is a failure.
+// A script may end its own monitor so, while the kernel's SIGKILL is a crash.
 void tell_of_kill(pid_t target, int signal) {
-  if (std::ranges::count(launch::kDismissals, signal) != 0 && target != ::getpid() &&
-      launcher().world_size != 0)
+  if (signal == SIGKILL && target != ::getpid() && launcher().world_size != 0)
     tell(Report::Kind::kKills, 0, target);
 }
 

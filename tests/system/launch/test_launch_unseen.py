@@ -45,7 +45,8 @@ def test_a_second_programs_early_failure_counts_while_the_first_runs(
 
 
 @only("mpich")
-@pytest.mark.parametrize("name", ["SIGKILL", "SIGTERM"])
+@pytest.mark.parametrize("name", ["SIGKILL", pytest.param("SIGTERM", marks=pytest.mark.xfail(
+    reason="it passes for a monitor that its wrapper ends", match="was killed by SIGTERM"))])
 def test_a_second_program_that_is_killed_from_outside_has_crashed(start, model, name):  # noqa: F811
     world = start(f"""{model} {WHOLE} touch=first$$ await=second$$ &
         until [ -e first$$ ]; do sleep 0.05; done
