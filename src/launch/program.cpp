@@ -14,7 +14,9 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent, Descriptor
   if ((report.kind == kReaped || report.kind == kReapedUnnamed) &&
       (sender == history_.first || history_.first == 0))
     history_.first_tells = true;
-  if (report.kind == kLoadsMpi) {
+  if (report.kind == kLeadsGroup) {  // later leaders tell the warden instead
+    note_first(sender);
+  } else if (report.kind == kLoadsMpi) {
     const ProcessRecord* record = introduce(subject, Role::kLoading, is_wrappers(sender, report));
     if (record && record->role != Role::kCaller && is_static(static_cast<Linkage>(report.value)))
       history_.has_static_mpi = true;

@@ -33,6 +33,14 @@ constexpr uint32_t kReleaseLabel = kOrderLabel - 1;
 
 void tell(const FromWarden& message) { write_all(STDIN_FILENO, Connection::frame(message)); }
 
+// A rank's reports can overtake RankStarted, and what they mean depends on who its first process
+// is.
+void announce_first_process(const std::string& setting) {
+  const auto position = static_cast<uint32_t>(std::strtoul(setting.c_str(), nullptr, 10));
+  send_report(report_address(&setting[setting.rfind(':') + 1]),
+              {.kind = Report::Kind::kLeadsGroup, .position = position});
+}
+
 Descriptor open_signals() {
   sigset_t heeded;
   sigemptyset(&heeded);
@@ -162,10 +170,12 @@ class Warden {
                     .shares_session = true};
     for (const std::string& setting : order.settings) add_setting(command.variables, setting);
     for (const auto& [number, file] : files_) command.descriptors[number] = file.get();
-    reports_.name_as_warden(command.variables[kLauncherVariable]);
+    std::string& setting = command.variables[kLauncherVariable];
+    reports_.name_as_warden(setting);
     return ties_.make().and_then([&](GroupTie&& tie) {
       // The child looks at the permit itself. If it holds then, the guard will find the child.
       command.before_exec = [&] {
+        announce_first_process(setting);
         permit_.await();
         errno = ECANCELED;
         return !permit_.are_starts_cancelled() && tie.bind(getpid());

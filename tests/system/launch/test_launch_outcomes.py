@@ -73,6 +73,35 @@ def test_a_kill_is_seen_though_the_program_is_reaped_before_its_launcher_hears_o
     assert world.status() == 0 and "killed by SIGKILL" in world.errors.read_text()
 
 
+# After its order to start a rank, a launcher stands still until both ranks' first programs run.
+LATE_LAUNCHER = """#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t sendmsg(int socket, const struct msghdr* message, int flags) {
+  const ssize_t sent = syscall(SYS_sendmsg, socket, message, flags);
+  if (sent == sizeof(int) && *(int*)message->msg_iov->iov_base == -1) {
+    while (access("up0", F_OK) != 0 || access("up1", F_OK) != 0) usleep(1000);
+    close(creat("was-late", 0600));
+  }
+  return sent;
+}"""
+
+
+@only("mpich")
+def test_a_failure_counts_though_the_program_is_heard_before_its_ranks_start(
+        start, model, tmp_path):  # noqa: F811
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "late.so"],
+                   input=LATE_LAUNCHER, text=True, check=True)
+    late = {"LD_PRELOAD": str(tmp_path / "late.so"), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    script = f"""({model} touch=up$PSET_WORLD_RANK await=second$$ exit=3; touch first$$) &
+        until [ -e up$PSET_WORLD_RANK ]; do sleep 0.05; done
+        {model} {WHOLE} touch=second$$ await=first$$"""
+    world = start(script, "--node-timeout=30s", "--process-timeout=60s", env=os.environ | late)
+    assert world.status() == 3
+    assert (world.cluster.folder / "was-late").exists()
+
+
 @only("open-mpi-4")
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_a_rank_that_skips_the_second_program_fails_the_job(start_world, model, nodes):
