@@ -335,17 +335,27 @@ def test_a_checkpoint_in_memory_lets_a_planned_drain_go_ahead(start_world):
 
 @pytest.mark.parametrize("nodes, move, size", [
     (1, "drain 0", 6), (3, "drain 1-2", 6), (3, "publish remove atmosphere atmosphere/1", 5)])
+@pytest.mark.parametrize("is_overtaken", [False, True])
 def test_a_planned_move_that_would_lose_the_memory_waits_for_the_disk(start_world, nodes, move,
-                                                                      size):
+                                                                      size, is_overtaken):
     job = Job(start_world("--keep", "1M", "--nodes", nodes, "--spare-nodes", 2, env=WITH_PSET,
                           script="trap 'save 7' USR1" + RANK))
     eventually(lambda: job.cluster.status()["spares"] == 12 // nodes)
     mover = job.cluster.start([BIN / "pset", *move.split(), "--dir", job.cluster.dir,
                                "--after-checkpoint", "--signal", "USR1"], stderr=subprocess.PIPE)
     assert "waits for one on disk" in mover.stderr.readline()
-    job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8; save 9")
+    if is_overtaken:  # by a commit in memory, which must not hide the one on disk
+        mover.send_signal(signal.SIGSTOP)
+        job.order("[ $PSET_WORLD_RANK != 0 ] || pset checkpoint 8; save 9")
+        job.await_log("committed checkpoint 9 in memory")
+        mover.send_signal(signal.SIGCONT)
+    else:
+        job.order("if [ $PSET_WORLD_RANK = 0 ]; then pset checkpoint 8; else save 9; fi")
     assert mover.wait(PATIENCE_S) == 0
-    assert job.next_world(size) == size * [("none/8", "")]
+    if is_overtaken and move.startswith("drain"):
+        assert job.next_world() == restored(9, on_disk=8)
+    else:
+        assert job.next_world(size) == size * [("none/8", "")]
 
 
 def test_a_planned_move_does_not_act_on_a_disk_that_is_behind_the_memory(start_job):
