@@ -63,6 +63,11 @@ def is_running(pid):
     return bool(fields) and (fields[0] != "Z" or int(fields[17]) > 1)
 
 
+def sleeps_of(pid):
+    with open(f"/proc/{pid}/status") as status:
+        return int(status.read().partition("\nvoluntary_ctxt_switches:")[2].split()[0])
+
+
 def is_stopped(pid):
     """Also a shell that waits in vfork for a child that is stopped: it never shows as T."""
     state = stat_fields(pid)[:1]

@@ -12,7 +12,7 @@ import sys
 import time
 
 import pytest
-from harness import BIN, PATIENCE_S, eventually, is_running, is_stopped, stat_fields
+from harness import BIN, PATIENCE_S, eventually, is_running, is_stopped, sleeps_of, stat_fields
 from launched_nodes import loading_everywhere
 from test_launch import PMI_BARRIER, PMI_INIT
 from test_launch_pauses import QUIET_RANK, check_it_goes_on, filter_packets, send
@@ -100,6 +100,10 @@ def test_a_lease_that_returns_continues_no_rank_that_others_have_stopped(start_w
     world = start_world(script=QUIET_RANK)
     theirs, ours = (rank["pid"] for rank in world.ranks()[4:])
     world.cluster.json("hold")
+    # Ranks start while the guard is still sending SIGCONT for their first lease.
+    backstop = stat_fields(stat_fields(ours)[1])[1]
+    turns = sleeps_of(backstop)
+    eventually(lambda: sleeps_of(backstop) > turns + 5)
     os.kill(theirs, signal.SIGSTOP)
     eventually(lambda: is_stopped(theirs))
     pid = world.launcher_pid(2) if stalled == "launcher" else world.cluster.daemon_pid(2)
@@ -144,11 +148,6 @@ def test_a_stop_that_comes_while_the_fuse_holds_a_rank_outlasts_that(start_world
     for _ in range(1000):
         assert is_stopped(theirs), "it was continued"
         time.sleep(0.01)
-
-
-def sleeps_of(pid):
-    with open(f"/proc/{pid}/status") as status:
-        return int(status.read().partition("\nvoluntary_ctxt_switches:")[2].split()[0])
 
 
 def test_ranks_go_on_whenever_the_fuse_dies(make_cluster, tmp_path, preload):
