@@ -35,7 +35,7 @@ struct Report {
     kExits,           // `value` is a status as wait() gives it
     kReaped,          // likewise, of `child`
     kLoadsMpi,        // `child`, or else the sender, runs a file with MPI; `value` is a Linkage
-    kLeadsGroup,      // it has made a process group; this one goes to the warden
+    kLeadsGroup,      // it has made a process group; all but a first process tell the warden
     kOwnHandler,      // `value` is a warning
     kLibraryHandler,  // likewise
     kAwaitsSignal,    // likewise; it takes that without a handler, as by sigwait()
