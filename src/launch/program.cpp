@@ -48,7 +48,9 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent, Descriptor
     note_unnamed(sender, report.value, sent);
   } else if (report.kind == kSuspectEnded ||
              (report.kind == kCannotRedirect && !has_called_init())) {
-    note_suspect({exit, sent});
+    note_suspect({exit, sent}, Role::kSuspect);
+  } else if (report.kind == kCannotRunFile) {
+    note_suspect({exit, sent}, Role::kLinked);  // nothing shows that it is no program
   }
   if (pidfd && watches_.contains(sender)) watches_[sender].pidfd = std::move(pidfd);
 }
@@ -57,7 +59,11 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent, Descriptor
 void RankProgram::note_kill(pid_t target, bool is_ours) {
   if (is_ours) last_killed_ = target;
   for (ProcessRecord& process : history_.processes) {
-    if (!process.end && (target <= 0 || target == process.pid)) process.is_dismissed = true;
+    if (process.end) continue;
+    const bool is_in_group =
+        target < 0 && (target == -1 || process.group <= 0 || process.group == -target ||
+                       getpgid(process.pid) == -target);
+    if (target == 0 || target == process.pid || is_in_group) process.is_dismissed = true;
   }
 }
 
@@ -91,6 +97,7 @@ ProcessRecord* RankProgram::introduce(pid_t pid, Role role, bool is_wrappers) {
   }
   if (is_new) {
     record = &history_.processes.emplace_back(ProcessRecord{pid});
+    record->group = getpgid(pid);
     record->is_dismissed = pid == last_killed_;
     watches_[pid] = {open_pidfd(pid)};
   }
@@ -131,15 +138,16 @@ void RankProgram::note_unknown_caller() {
   history_.has_static_mpi = false;
 }
 
-void RankProgram::note_suspect(const Death& death) {
+void RankProgram::note_suspect(const Death& death, Role role) {
   auto& all = history_.processes;
   const pid_t sender = death.exit.value_or(Exit()).pid;
   if (has_running_caller()) {
     if (sender != history_.first) monitor_ = sender;
     return;
   }
-  if (sender == monitor_ || (!all.empty() && all.back().pid == 0)) return;
-  all.push_back({0, Role::kSuspect, death});
+  if (sender == monitor_ || (!all.empty() && all.back().pid == 0 && all.back().role >= role))
+    return;
+  all.push_back({0, role, death});
 }
 
 // It can be a program only if that has gone without a word. One that has the preloaded library

@@ -62,7 +62,7 @@ class RankProgram {
   ProcessRecord* introduce(pid_t pid, Role role, bool is_wrappers = false);
   void note_caller(pid_t pid);
   // The id in `death` is that of the shell, or of the failed script.
-  void note_suspect(const Death& death);
+  void note_suspect(const Death& death, Role role);
   void note_unnamed(pid_t parent, int wait_status, Time now);
   void note_end(pid_t pid, const std::optional<Exit>& exit, Time now);
   void drop_helpers_of(pid_t caller);

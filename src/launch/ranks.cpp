@@ -149,9 +149,9 @@ void Ranks::hear_reports() {
 
 void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent, Descriptor pidfd) {
   const bool introduces = report.kind <= Report::Kind::kCallsInit;
-  const bool adds = report.kind == Report::Kind::kLoadsMpi ||
-                    report.kind == Report::Kind::kSuspectEnded ||
-                    report.kind == Report::Kind::kCannotRedirect;
+  const bool adds =
+      report.kind == Report::Kind::kLoadsMpi || report.kind == Report::Kind::kSuspectEnded ||
+      report.kind == Report::Kind::kCannotRedirect || report.kind == Report::Kind::kCannotRunFile;
   if ((introduces || adds) && killing_ && !rank.is_spared) return;
   if (introduces && !plan_.warn_wrapper && !rank.program.runs() &&
       !rank.program.has_called_init()) {

@@ -40,6 +40,7 @@ struct ProcessRecord {
   bool overlaps = false;        // it called that while another caller ran
   bool is_cut_short = false;    // by the launcher, so its end tells nothing
   bool is_dismissed = false;    // a rank's process has sent it SIGKILL
+  pid_t group = 0;              // when we first heard of it, unless it was gone
 
   // It runs, and the rank has not finished while it does.
   [[nodiscard]] bool is_awaited() const {

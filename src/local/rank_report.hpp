@@ -52,7 +52,8 @@ struct Report {
     kFinalized,       // it has left its PMIx server
     kAttached,        // only to a task's supervisor: `value` is its id, `child` half of the job's
     kKills,           // it is about to send SIGKILL to `child`, which is as kill() takes it
-    kToldToStop       // likewise only to that: the sender has taken the signal `value`
+    kToldToStop,      // likewise only to that: the sender has taken the signal `value`
+    kCannotRunFile    // as kExits, of a command with a path for which a shell tries no exec
   };
 
   Kind kind = Kind::kLinkedToMpi;

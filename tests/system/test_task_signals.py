@@ -2,12 +2,13 @@
 
 import os
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, eventually
+from harness import BIN, PATIENCE_S, eventually
 
 # It prints each signal that it takes.
 LISTENER = """
@@ -63,3 +64,15 @@ def test_an_earlier_signal_to_a_tasks_processes_swallows_no_later_one(cluster):
     time.sleep(2)  # beyond the time in which two count as one
     listener.task.terminate()
     assert listener.lines(4)[2:] == ["SIGTERM", "SIGTERM"]
+
+
+def test_a_warning_reaches_a_tasks_program_that_sleeps_in_sigwait(cluster):
+    task = cluster.start_rank(0, 0, [BIN / "pset", "task", "--", sys.executable, "-c", """
+import signal, pset
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+me = pset.attach()
+print("ready", flush=True)
+print(signal.sigwait([signal.SIGUSR1]).name, flush=True)"""], stdout=subprocess.PIPE)
+    assert task.stdout.readline() == "ready\n"
+    task.send_signal(signal.SIGUSR1)
+    assert task.communicate(timeout=PATIENCE_S)[0] == "SIGUSR1\n"

@@ -67,6 +67,7 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
   } else if (report.kind == kExecs) {
     processes_[sender].tells_exit = false;
     processes_[sender].fatal_warnings.clear();
+    processes_[sender].awaited_warnings.clear();
   } else if (report.kind == kCallsExit && report.value == 0) {
     processes_[sender].has_called_exit = true;
     processes_[sender].foretold.reset();  // it can still die in a handler that writes its results
@@ -87,6 +88,7 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     processes_[sender].has_shared_handler = report.kind == kSharedHandler;
   } else if (report.kind == kOwnHandler || report.kind == kAwaitsSignal) {
     processes_[sender].fatal_warnings.erase(report.value);
+    if (report.kind == kAwaitsSignal) processes_[sender].awaited_warnings.insert(report.value);
   } else if (report.kind == kAttached) {
     missing_commands_.erase(report.position);
     const ProcessId id(static_cast<uint32_t>(report.value));
@@ -95,6 +97,10 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
                        {.pid = sender, .process = id, .session = std::max(getsid(sender), 0)}});
   } else if (report.kind == kSuspectEnded || report.kind == kCannotRedirect) {
     note_failed_command(sender, report);
+  } else if (report.kind == kCannotRunFile) {
+    note_failed_command(sender, report);
+    if (!has_running_candidate(report.position))
+      missing_files_.try_emplace(report.position, launch::Exit::from_wait(0, report.value));
   }
 }
 
@@ -140,6 +146,10 @@ int ProgramExits::stop_of(const supervision::Program& program) const {
 bool ProgramExits::only_tidies_up(pid_t pid, int warning) const {
   const auto told = processes_.find(pid);
   return told != processes_.end() && told->second.fatal_warnings.contains(warning);
+}
+
+bool ProgramExits::awaits(pid_t pid, int warning) const {
+  return processes_.contains(pid) && processes_.at(pid).awaited_warnings.contains(warning);
 }
 
 bool ProgramExits::has_shared_handler(pid_t pid) const {

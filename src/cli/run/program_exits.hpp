@@ -45,6 +45,8 @@ class ProgramExits {
   [[nodiscard]] int stop_of(const supervision::Program& program) const;
   // Its handler for that warning would only tidy up and die, as a shell's trap on EXIT does.
   [[nodiscard]] bool only_tidies_up(pid_t pid, int warning) const;
+  // As by sigwait(), during which /proc does not show the signal as blocked.
+  [[nodiscard]] bool awaits(pid_t pid, int warning) const;
   // Such a handler may also be meant for the warning, as ksh's.
   [[nodiscard]] bool has_shared_handler(pid_t pid) const;
 
@@ -74,6 +76,7 @@ class ProgramExits {
     std::optional<launch::Exit> reaped;
     int stopped_by = 0;
     std::set<int> fatal_warnings;
+    std::set<int> awaited_warnings;
     bool has_shared_handler = false;
     bool is_missing = false;  // the file that it was to run
     bool is_monitor = false;  // a shell that has missed a command beside a candidate

@@ -357,8 +357,9 @@ void Tasks::deliver_warnings(Task& task, int had) {
       }
       // A program may block it for sigwait(). A shell blocks signals only while it forks.
       const uint32_t taken = state.caught | (attached ? state.blocked : 0);
-      if ((taken >> (warning - 1) & 1) != 0 && (warning == had || kill(pid, warning) == 0))
-        sent = true;
+      const bool is_ready =
+          (taken >> (warning - 1) & 1) != 0 || (attached && exits_.awaits(pid, warning));
+      if (is_ready && (warning == had || kill(pid, warning) == 0)) sent = true;
     }
     return sent;
   });

@@ -39,7 +39,7 @@ int tell_of_unnamed(int status) {
 // A script may end its own monitor so, while the kernel's SIGKILL is a crash.
 void tell_of_kill(pid_t target, int signal) {
   if (signal == SIGKILL && target != ::getpid() && launcher().world_size != 0)
-    tell(Report::Kind::kKills, 0, target);
+    tell(Report::Kind::kKills, 0, target == 0 ? -::getpgrp() : target);
 }
 
 bool sets(const char* setting, std::string_view name) {

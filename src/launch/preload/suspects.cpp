@@ -112,6 +112,15 @@ int status_in(std::string_view complaint) {
   return is_of_redirection && is_heard() ? 1 : 0;
 }
 
+// The command's name comes just before the reason. Other shells' failed exec tells the same.
+bool is_of_a_path(std::string_view complaint) {
+  const std::string_view shell = program_invocation_short_name;
+  if (!shell.starts_with("ksh") && !shell.ends_with("csh")) return false;
+  const size_t reason = complaint.rfind(": ");
+  const size_t before = reason == 0 ? complaint.npos : complaint.find_last_of("/:", reason - 1);
+  return before != complaint.npos && complaint[before] == '/';
+}
+
 }  // namespace
 
 bool is_shell() { return is_shell(program_invocation_short_name); }
@@ -157,8 +166,11 @@ PSET_EXPORTED char* strerror(int error) noexcept {
 
 PSET_EXPORTED ssize_t write(int target, const void* bytes, size_t size) {
   if (is_wrapper && target == STDERR_FILENO) {
-    if (const int status = status_in({static_cast<const char*>(bytes), size}))
-      tell(status == 1 ? Report::Kind::kCannotRedirect : Report::Kind::kSuspectEnded,
+    const std::string_view complaint(static_cast<const char*>(bytes), size);
+    if (const int status = status_in(complaint))
+      tell(status == 1               ? Report::Kind::kCannotRedirect
+           : is_of_a_path(complaint) ? Report::Kind::kCannotRunFile
+                                     : Report::Kind::kSuspectEnded,
            W_EXITCODE(status, 0));
   }
   return next_write()(target, bytes, size);

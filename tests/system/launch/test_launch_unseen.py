@@ -185,6 +185,27 @@ def test_a_command_that_its_shell_cannot_start_fails_the_job(start_world, tmp_pa
     assert world.status() != 0 and "--trust-wrapper" in world.errors.read_text()
 
 
+@only("open-mpi-4")
+@pytest.mark.parametrize("shell", SHELLS)
+@pytest.mark.parametrize("command, status", [("./misspelt", 127), ("no-such-tool", 0)])
+def test_only_a_missing_path_counts_though_a_model_follows(
+        start_world, tmp_path, model, shell, command, status):
+    (tmp_path / "script").write_text(f"{command}\n{model} {WHOLE}\n")
+    world = start_world("--nodes", 1, layout='[[set]]\nname = "all"\nranks = "0"\n',
+                        program=[shell, tmp_path / "script"])
+    assert world.status() == status, world.errors.read_text()
+
+
+@only("mpich")
+def test_a_kill_of_another_group_excuses_no_kill_of_a_second_program(start, model):  # noqa: F811
+    world = start(f"""{model} {WHOLE} touch=up$$ await=over$$ &
+        until [ -e up$$ ]; do sleep 0.05; done
+        {model} touch=second$$ await=timed$$ !raise=9 &
+        until [ -e second$$ ]; do sleep 0.05; done
+        sleep 1; timeout -s KILL 0.1 sleep 9; touch timed$$; wait $!; touch over$$; wait""")
+    assert world.status() == 0 and "killed by SIGKILL" in world.errors.read_text()
+
+
 @only("mpich")
 @pytest.mark.parametrize("script", ["run() {{ {}; }}; run >no/log", "{{ {}; }} >no/log",
                                     "({{ {}; }} <no-input; :)"],
