@@ -120,7 +120,10 @@ give_back() { # the nodes. Only a script can give Slurm a status, so a success i
   ! look || scancel "$job" || true
 }
 
-requeue() { look && scontrol requeue "$job"; } # Slurm would revive a job that is being cancelled
+requeue() { # Slurm would revive even a job that is being cancelled
+  look || [[ $(squeue --noheader --jobs "$job" --format %r) == TimeLimit* ]] || return
+  scontrol requeue "$job"
+}
 
 look() { # sets `nodes` to those that Slurm has left to this job, if it answers; fails once the job is over
   local now

@@ -105,3 +105,11 @@ def test_a_warning_that_slurm_sends_to_every_process_reaches_each_rank_once(subm
     signal_tasks(signal.SIGTERM)
     job.await_output("warnings:", count=3)
     assert job.output().count("warnings: 1") == 3
+
+
+def test_a_job_that_ends_with_75_at_its_time_limit_is_requeued(default_kill_wait, submit):
+    program = """[ "$SLURM_RESTART_COUNT" ] && exec pset end
+                 trap 'exec pset end --status 75' TERM; echo ready; while :; do sleep 0.1; done"""
+    job = submit("-N 1 --time 1", "job.sbatch", "one.toml", "sh", "-c", program, tasks=1)
+    eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 180)
+    assert job.restarts() == 1 and job.exit_status() == 0
