@@ -31,12 +31,14 @@ copy_output() {
 }
 
 unblock_output() { # Slurm would hold up every writer for an srun that is gone without a word
-  local pid
+  local pid now before=()
   while sleep 10 && [[ -e /proc/$$ ]]; do
     [[ -e $shared/first-node-lost || -e $shared/first-node-silent ]] || continue
     for pid in $(pgrep --euid "$EUID" --full "^${copier%-*}-[0-9]+ -$"); do
       # A silent one may come back, so it keeps the output that it does not hold up.
-      if [[ -e $shared/first-node-lost ]] || grep -qs pipe_write "/proc/$pid/wchan"; then kill -KILL "$pid" || true; fi
+      now=$(grep -qs pipe_write "/proc/$pid/wchan" && grep -s wchar "/proc/$pid/io") || true
+      if [[ -e $shared/first-node-lost || ($now && $now == "${before[pid]-}") ]]; then kill -KILL "$pid" || true; fi
+      before[pid]=$now
     done
   done
 }
@@ -270,8 +272,10 @@ has_disk || exit 2
 
 export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID
 [[ ! ${SLURM_ARRAY_JOB_ID-} ]] || job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID # not the whole array
-if cat "pset-$SLURM_JOB_ID".*/succeeded 2>/dev/null; then exit 0; fi
-for earlier in "pset-$SLURM_JOB_ID".*/jobs; do [[ ! -e $earlier ]] || cancel_added_jobs "$earlier"; done
+for ((earlier = 0; earlier < restarts; earlier++)); do
+  if cat "pset-$SLURM_JOB_ID.$earlier/succeeded" 2>/dev/null; then exit 0; fi
+  [[ ! -e pset-$SLURM_JOB_ID.$earlier/jobs ]] || cancel_added_jobs "pset-$SLURM_JOB_ID.$earlier/jobs"
+done
 export PSET_JOB=$SLURM_JOB_ID.$restarts
 export PSET_DIR shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
 mkdir -m 700 "$shared"

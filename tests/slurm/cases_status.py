@@ -145,6 +145,14 @@ def test_a_success_of_any_earlier_run_stands(submit):
     assert job.exit_status() == 0 and not job.state(restarts=2).exists()
 
 
+def test_the_success_of_an_old_job_with_the_same_id_counts_for_nothing(submit):
+    job = submit("-N 1 --hold", "job.sbatch", "one.toml", "false", tasks=1)
+    job.state().mkdir()
+    (job.state() / "succeeded").touch()
+    run("scontrol", "release", job.id)
+    assert job.exit_status() != 0
+
+
 def test_a_grace_of_0_waits_for_no_program(submit):
     job = submit("-N 1", "job.sbatch", "one.toml", "sh", "-c", "pset end --status 3; sleep 600",
                  tasks=1, PSET_GRACE="0")
