@@ -109,3 +109,23 @@ def test_a_mount_that_comes_and_goes_costs_no_vote(disk):
     eventually(lambda: all(any(job.dir(node).glob("log.damaged.*")) for node in job.nodes))
     assert job.pset(1, "get", "ice").returncode == 0
     assert all_have_said(job, "marked the old one")
+
+
+@pytest.mark.xfail(reason="without a log of its own, it can't tell an old file from half a copy",
+                   match="AssertionError: they wait for the rest")
+def test_daemons_that_could_make_no_log_take_late_ones_without_room(disk):
+    job = disk.job.begin()
+    create(job, "ice")
+    job.kill(*job.nodes)
+    for node in job.nodes:
+        use_up_room(job.dir(node) / "log")
+    assert disk.unmount()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k,mode=700", "none", disk.point],
+                   check=True)
+    (disk.point / "filler").write_bytes(bytes(4096))
+    for node in job.nodes:
+        job.start(node)
+    assert disk.mount()
+    eventually(lambda: all_have_said(job, "waits for the rest")
+               or job.status(1).get("good_standing"))
+    assert job.pset(1, "get", "ice").returncode == 0, "they wait for the rest"

@@ -1,11 +1,12 @@
 """Launchers that are asked to leave take no checkpoint along, on disk or in memory."""
 
+import contextlib
 import os
 import signal
 import subprocess
 
 import pytest
-from harness import BIN
+from harness import BIN, eventually, has_exited
 from launched_nodes import Nodes
 
 TERMINATED = 128 + signal.SIGTERM
@@ -78,3 +79,36 @@ def test_a_spare_that_was_never_in_a_world_takes_copies_and_hands_them_on(make_c
     for node in 2, 3:
         nodes.launch(node, *KEEPING)
     check_every_rank_finds_its_state(nodes, 3)
+
+
+@pytest.mark.xfail(reason="a launcher that has had no signal takes the leave for a fault",
+                   match="AssertionError: nothing was saved")
+def test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoint(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all("--grace=10m", "bash", "-c", """
+        [ $PSET_WORLD_RANK = 0 ] || { echo began; exec sleep 600; }
+        trap 'echo saved; exit' TERM; ln -s $$ saver; echo began; while :; do sleep 0.05; done""")
+    nodes.await_words("began", 2)
+    nodes.launchers[2].terminate()
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: has_exited(int(os.readlink(nodes.folder / "saver"))), 15)
+    nodes.launchers[1].terminate()
+    nodes.status_of(1)
+    assert "saved" in nodes.output().splitlines(), "nothing was saved"
+
+
+@pytest.mark.xfail(reason="only a daemon can tell a leaver who stays",
+                   match="AssertionError: the checkpoint is lost")
+def test_partners_that_leave_while_out_of_touch_hand_over_their_copies(make_cluster):
+    nodes = Nodes(make_cluster(), 5).begin(layout='[[set]]\nname = "coupled"\nranks = "0-3"\n')
+    hasty = [word.replace("--grace=10m", "--grace=2s") for word in KEEPING]
+    for node in 1, 2, 3, 4:
+        nodes.launch(node, *hasty)
+    nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
+    nodes.job.kill(1, 3)
+    nodes.expect(lambda: nodes.job.status(5).get("processes") == 2)
+    send_away(nodes, 1, 3)
+    for node in 1, 3:
+        nodes.job.start(node)
+        nodes.launch(node, *hasty)
+    nodes.await_words(" finds", 4)
+    assert "rank 0 finds state 0" in nodes.output(), "the checkpoint is lost"

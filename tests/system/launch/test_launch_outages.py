@@ -211,3 +211,16 @@ def test_a_node_too_far_for_a_lease_gives_way(make_cluster, monkeypatch, request
         time.sleep(0.2)
     assert nodes.status_of(1) == 0
     assert "too late for a lease" in nodes.pset("log")
+
+
+@pytest.mark.xfail(reason="a paused daemon's last word is that it is in touch",
+                   match="AssertionError: it left(?s:.*)no lease for")
+def test_launchers_outwait_a_pause_of_all_daemons(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all(
+        "--stall=3s", "sh", "-c", "echo began; exec sleep 600")
+    nodes.await_words("began", 2)
+    for daemon in nodes.job.daemons.values():
+        daemon.send_signal(signal.SIGSTOP)
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: "leaves the job" in nodes.output(), 15)
+    assert "leaves the job" not in nodes.output(), f"it left: {nodes.output()}"
