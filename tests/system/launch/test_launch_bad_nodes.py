@@ -382,15 +382,18 @@ def test_a_program_of_the_mpi_library_that_starts_nowhere_ends_the_job(make_clus
     assert "the job has ended with status 127" in nodes.output()
 
 
+HUNG_OUTPUT = r"""#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int file, const void* bytes, size_t size) {
+  while (file == 1 && lseek(1, 0, SEEK_CUR) >= 0 && access("back", F_OK) != 0)
+    usleep(10000);
+  return syscall(SYS_write, file, bytes, size);
+}"""
+
+
 def hang_output(make_cluster, preload, size, then=""):
     """Node 1's writes hang until there is a file `back`."""
-    hanging = preload(r"""#include <sys/syscall.h>
-        #include <unistd.h>
-        ssize_t write(int file, const void* bytes, size_t size) {
-          while (file == 1 && lseek(1, 0, SEEK_CUR) >= 0 && access("back", F_OK) != 0)
-            usleep(10000);
-          return syscall(SYS_write, file, bytes, size);
-        }""")
+    hanging = preload(HUNG_OUTPUT)
     nodes = Nodes(make_cluster(), 3).begin()
     for node in nodes.job.nodes:
         nodes.launch(node, "--stall=5s", "sh", "-c", f"""until [ -e go ]; do sleep 0.05; done
@@ -420,6 +423,19 @@ def test_a_swapped_nodes_hung_output_counts_only_if_lost(make_cluster, preload, 
     (nodes.folder / "back").touch()
     assert nodes.status_of(2) == status
     assert nodes.output().count("\0") == (10 if fate == "written" else 0)
+
+
+@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+@pytest.mark.xfail(reason="nothing takes back the loss that was noted", match="assert 74 == 0")
+def test_hung_output_of_the_mpi_library_counts_only_if_lost(make_cluster, preload):
+    nodes, hanging = Nodes(make_cluster(), 3).begin(), preload(HUNG_OUTPUT)
+    for node in nodes.job.nodes:
+        nodes.launch(node, "--stall=5s", BIN / "mpi-hangs", **(hanging if node == 1 else {}))
+    nodes.await_words("rank 2: holds 0")
+    (nodes.folder / "back").touch()
+    nodes.await_words("rank 0: holds 0")
+    nodes.pset("end")
+    assert nodes.status_of(2) == 0
 
 
 @pytest.mark.parametrize("members", [1, 3])
