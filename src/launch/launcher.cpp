@@ -258,6 +258,8 @@ class Launcher {
   void carry_out(const Effect& effect) {
     std::visit(Overloaded{
                    [&](const StartRanks& start) {
+                     // The job does not wait for a member that it loses.
+                     if (owes_output_) output_.note_loss("a write to its file hangs");
                      has_finished_ = owes_output_ = false;
                      was_port_taken_ = is_root_port_taken(machine_.world());
                      if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
