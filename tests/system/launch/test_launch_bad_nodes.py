@@ -438,6 +438,17 @@ def test_hung_output_of_the_mpi_library_counts_only_if_lost(make_cluster, preloa
     assert nodes.status_of(2) == 0
 
 
+def test_hung_output_counts_as_lost_once_its_node_is_a_member_again(make_cluster, preload):
+    nodes = hang_output(make_cluster, preload, 10, """ln -s $$ pid$PSET_RESTARTS$PSET_WORLD_RANK
+                        until [ -e back ]; do sleep 0.05; done""")
+    nodes.expect((nodes.folder / "pid10").is_symlink)
+    nodes.expect(lambda: has_exited(int(os.readlink(nodes.folder / "pid00"))))
+    nodes.launchers[3].kill()
+    nodes.expect((nodes.folder / "pid20").is_symlink)
+    (nodes.folder / "back").touch()
+    assert nodes.status_of(2) == 74
+
+
 @pytest.mark.parametrize("members", [1, 3])
 @pytest.mark.parametrize("spares", [0, 1, 7])
 def test_a_mistyped_program_ends_the_job_and_takes_no_spare(start_world, members, spares):
