@@ -36,3 +36,29 @@ Without that, with `--rounds 9` and with no stolen cores, the rows were these. T
 | --- | --- | --- |
 | A crash, 2,500 nodes | 63, 62, 64 (72) | 67, 71, 70 (86) |
 | A lost node, 2,500 nodes, on loopback | 676, 670, 670 (705) | 704, 661, 700 (715) |
+
+## With the fixes of windows, signals and leavers
+
+The same method, with `--rounds 9`.
+
+| Case | 0.5.0 | 34f6882 |
+| --- | --- | --- |
+| A crash, 2,500 nodes | 59, 62, 62 (101) | 65, 66, 69 (106) |
+| A lost node, 2,500 nodes, on loopback | 673, 674, 673 | 670, 678, 695 (707) |
+| The MPI library, a kill | 62, 65, 66 | 84, 61, 80 (89) |
+| The MPI library, a silent node | 676, 662, 707 | 2,113, 2,081, 2,130 (2,216) |
+| Restarting, a kill | 160, 157, 159 | 160, 163, 164 |
+| Restarting, a silent node | 1,091, 1,156, 1,142 | 2,189, 2,267, 2,220 (2,281) |
+
+Then `bench/world/lost-node --count 10` and `tests/mpi/keep-times --jobs 1 --rounds 1`, in turns too. The last four rows have one sample a run.
+
+| Case | 0.5.0 | f181609 |
+| --- | --- | --- |
+| A silent node until the last `main`, 16 × 16, on loopback | 911, 943, 951 (1,000) | 985, 971, 971 (1,015) |
+| A seal of 32 MiB | 0.78, 0.69, 0.79 (47) | 0.79, 0.88, 0.88 (3.9) |
+| A copy, % of the link | 94, 91, 95 | 91, 86, 79 |
+| A fetch, % of the link | 96, 96, 96 | 96, 96, 96 |
+| A repair when idle | 40, 38, 46 | 42, 42, 40 |
+| A repair during a copy | 36, 46, 38 | 47, 50, 44 |
+
+From a world's first `main` to its last now takes about 40 ms, against 20, and copies are slower. Neither was traced to a fix.
