@@ -25,6 +25,7 @@ namespace {
 constexpr int kSilentTries = 4;
 constexpr Timeout kTimeToAnswer{1000};
 constexpr Timeout kSurveyInterval{500};  // each costs a system call for every connection
+constexpr uint8_t kPutOrGetTag = 0x10;   // MCA_BTL_BASE_TAG_RDMA
 
 // Open MPI's mca_btl_tcp_endpoint_t, after its list item.
 struct Connection {
@@ -47,11 +48,17 @@ struct Connection {
 
 // The start of Open MPI's mca_btl_tcp_frag_t, after its list item.
 struct Fragment {
+  using Callback = void (*)(void* transport, void* endpoint, void* fragment, int status);
+  static constexpr uint32_t kFreedByTransport = 2;  // one of the `flags`
+
   void* registration;
   void* payload;
   void* segments;
   size_t segment_count;
-  void (*on_sent)(void* transport, void* endpoint, void* fragment, int status);
+  Callback on_sent;
+  void* callback_data;
+  void* context;
+  uint32_t flags;
 };
 
 struct Doubt {
@@ -73,6 +80,7 @@ auto& closing = lasting<std::unordered_multiset<Connection*>>();  // `socket` ma
 auto& disconnected = lasting<std::vector<Connection*>>();
 auto& of_failed_ranks = lasting<std::unordered_set<Connection*>>();
 std::atomic<uint64_t> fragments_in = 0;
+std::atomic<Fragment::Callback> queue_next_part = nullptr;  // Open MPI's, of a put or get
 thread_local const void* last_closed = nullptr;
 thread_local const void* sending_to = nullptr;  // an endpoint
 thread_local bool is_writing = false;
@@ -98,6 +106,16 @@ tcp_info state_of(Connection* connection) {
 int unanswered_tries(Connection* connection) {
   const tcp_info info = state_of(connection);
   return std::max(info.tcpi_retransmits, info.tcpi_probes);
+}
+
+// A connection that fails calls this under its own lock. Open MPI would then wait for the lock of
+// the queue of parts, under which a polling thread may be waiting for the connection's.
+void continue_unless_failed(void* transport, void* endpoint, void* fragment, int status) {
+  if (status == MPI_SUCCESS) {
+    queue_next_part.load()(transport, endpoint, fragment, status);
+  } else {
+    after_list_item<Fragment>(fragment).flags |= Fragment::kFreedByTransport;
+  }
 }
 
 }  // namespace
@@ -236,6 +254,15 @@ void mca_btl_tcp_proc_accept(void* tcp_peer, sockaddr* address, int socket) {
   } else {
     ::close(socket);
   }
+}
+
+int mca_btl_tcp_send(void* transport, void* endpoint, void* fragment, uint8_t tag) {
+  static const auto send = original(mca_btl_tcp_send, __func__);
+  auto& on_sent = after_list_item<Fragment>(fragment).on_sent;
+  // All parts of a transfer go in the same fragment.
+  if (tag == kPutOrGetTag && on_sent != continue_unless_failed)
+    queue_next_part = std::exchange(on_sent, continue_unless_failed);
+  return send(transport, endpoint, fragment, tag);
 }
 
 int mca_btl_tcp_endpoint_send(void* endpoint, void* fragment) {

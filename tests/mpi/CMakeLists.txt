@@ -14,6 +14,7 @@ target_link_libraries(death-after-death PRIVATE pset::mpi m)
 
 add_library(strict_pmix MODULE strict_pmix.c)
 add_library(stalled_replies MODULE stalled_replies.c)
+add_library(slow_close MODULE slow_close.c)
 
 foreach(program aborts corners derived diskless edges endings hangs kept leavers long-messages
                 partitions peers waits window-plays windows)

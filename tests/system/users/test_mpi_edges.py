@@ -17,10 +17,10 @@ import mpi_job  # noqa: E402
 pytestmark = pytest.mark.skipif(not (BIN / "mpi-edges").exists(), reason="Open MPI 5 is missing")
 
 
-def play(name, slots=6, program="mpi-edges"):
+def play(name, slots=6, program="mpi-edges", wrapper=()):
     with mpi_job.MpiJob() as job:
         job.callback(lambda: print(*job.lines, sep="\n"))
-        job.start([BIN / program, name], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT,
+        job.start([*wrapper, BIN / program, name], mpi_job.SMALL_MEMBERS, mpi_job.SMALL_LAYOUT,
                   slots=slots)
         job.await_lines("^done", mpi_job.SMALL_MEMBERS, unless="WRONG|Signal:|makes way")
 
@@ -171,8 +171,11 @@ def test_a_slow_transfer_to_a_window_costs_no_rank_at_a_rebuild():
     play_on_window("slow_transfer", slots=1)
 
 
-@pytest.mark.xfail(reason="the rebuild hangs now and then", match="0 of 6 lines", strict=False)
 def test_a_window_can_be_freed_after_a_death_has_cut_a_long_read(monkeypatch):
     # These spoil all memory that is freed.
     monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0:glibc.malloc.perturb=165")
     play_on_window("cut", slots=1)
+
+
+def test_a_poll_beside_the_close_of_a_connection_with_long_reads_hangs_no_rank():
+    play("cut", 1, "mpi-window-plays", ["env", f"LD_PRELOAD={BIN.parent / 'lib/libslow_close.so'}"])
