@@ -47,6 +47,39 @@ def test_wait_outlasts_a_pause_with_or_without_its_daemon(job):
     assert [waiter.wait(PATIENCE_S) for waiter in waiters] == [7] * 4
 
 
+def test_wait_spends_no_patience_on_pauses_in_its_first_search_for_daemons(job):
+    job.kill(3)
+    signal_all(job.daemons.values(), signal.SIGSTOP)
+    waiters = []
+    for _ in range(16):  # each is paused at another point
+        waiters.append(job.start_pset(3, "wait", SHORT_PATIENCE, "--id", job.id))
+        time.sleep(0.05)
+    for pause_s in 0.3, BEYOND_PATIENCE_S:
+        signal_all(waiters, signal.SIGSTOP)
+        time.sleep(pause_s)
+        signal_all(waiters, signal.SIGCONT)
+        time.sleep(0.05)
+    signal_all(job.daemons.values(), signal.SIGCONT)
+    end_through(job, 2)
+    assert [waiter.wait(PATIENCE_S) for waiter in waiters] == [7] * len(waiters)
+
+
+@pytest.mark.xfail(strict=True, reason="no daemon tells it when the job was last at work",
+                   match="had ended there before this command began")
+def test_wait_without_an_id_takes_an_end_that_came_during_its_pause(job):
+    job.kill(3)
+    signal_all(job.daemons.values(), signal.SIGSTOP)
+    waiter = job.start_pset(3, "wait", SHORT_PATIENCE)
+    time.sleep(0.5)
+    waiter.send_signal(signal.SIGSTOP)
+    signal_all(job.daemons.values(), signal.SIGCONT)
+    end_through(job, 2)
+    for node in job.daemons:
+        eventually((job.dir(node) / "_pset.ended").exists)
+    waiter.send_signal(signal.SIGCONT)
+    assert waiter.wait(PATIENCE_S) == 7, waiter.stderr.read()
+
+
 @pytest.mark.parametrize("loss", ["killed", "frozen", "retired", "wiped"])
 def test_wait_learns_the_end_from_other_nodes(job, loss):
     waiter = job.start_pset(1, "wait", SHORT_PATIENCE)

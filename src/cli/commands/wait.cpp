@@ -27,6 +27,9 @@ using namespace std::chrono_literals;
 constexpr Duration kLookInterval = 250ms;
 // A look that takes longer has been paused itself, and the rest counts against nobody.
 constexpr Duration kLongestLook = 1s;
+// A paused daemon shows only after several looks. So many count at their usual length, or a pause
+// of this command would spend its patience before they are done.
+constexpr Duration kFirstLooks = 8 * kLookInterval;
 
 // Daemons wait for longer than this for a node that has not heard of the end.
 constexpr Duration kSurelyTold = 10s;
@@ -438,7 +441,8 @@ int wait(const Context& context, const WaitOptions& options) {
     if (sight.end && !cluster) await_end_on_disk(context.dir);
     if (sight.end) return conclude(context.out, *sight.end);
     const Duration spent = std::min(current_time() - before, kLongestLook);
-    lost_for = sight.lost ? lost_for + spent : Duration();
+    const Duration searched = lost_for < kFirstLooks ? std::min(spent, kLookInterval) : spent;
+    lost_for = sight.lost ? lost_for + searched : Duration();
     if (sight.lost && lost_for >= options.patience) throw Failure(*sight.lost);
     if (lost_for > kHandoverTime && !std::exchange(told, true)) {
       progress(fmt::format("{}; waiting up to {}", sight.lost->message,
