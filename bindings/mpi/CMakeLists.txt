@@ -1,7 +1,7 @@
 # Static, since the code belongs to the MPI library that it was built against.
 add_library(pset_mpi STATIC abort.cpp api.cpp blueprint.cpp buffered.cpp chains.cpp collectives.cpp
-                            connections.cpp creation.cpp derived.cpp failures.cpp file_locks.cpp
-                            files.cpp fortran_waits.cpp freed.cpp generation.cpp groups.cpp
+                            connections.cpp creation.cpp deadlock_guard.cpp derived.cpp failures.cpp
+                            file_locks.cpp files.cpp fortran_waits.cpp freed.cpp generation.cpp groups.cpp
                             idup_tags.cpp launcher.cpp links.cpp open_mpi.cpp partitioned.cpp
                             probed.cpp start.cpp transfers.cpp waits.cpp watcher.cpp windows.cpp
                             ${PROJECT_SOURCE_DIR}/src/launch/preload/context_ids.cpp)

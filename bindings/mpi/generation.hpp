@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -24,8 +25,11 @@ class Generation : public std::enable_shared_from_this<Generation> {
   // kFinalized: all members have come, but one of them has run MPI_Finalize's callbacks.
   enum class Phase { kCreating, kReady, kFinalized, kFailed, kRevoked };
 
-  // Takes the ranks in MPI_COMM_WORLD of all the meeting's members.
-  explicit Generation(std::vector<int> members) : members_(std::move(members)) { ++unrevoked_; }
+  // Takes the name of the set that has met, and its members' ranks in MPI_COMM_WORLD.
+  Generation(std::string whole, std::vector<int> members)
+      : whole_(std::move(whole)), members_(std::move(members)) {
+    ++unrevoked_;
+  }
 
   // Whether any handle of this process has communicators that are in use.
   static bool is_any_unrevoked() { return unrevoked_ > 0; }
@@ -44,6 +48,13 @@ class Generation : public std::enable_shared_from_this<Generation> {
   // Ends the creation, and makes this process's calls on the communicators fail.
   void revoke();
   bool is_revoked() const { return phase_ == Phase::kRevoked; }
+  // Its handle goes to the next meeting, or is closed.
+  void release() {
+    revoke();
+    is_released_ = true;
+  }
+  // Whether a rebuild on that set takes its place: by its own handle, or after that was closed.
+  bool is_succeeded_on(const std::string& whole) const { return is_released_ && whole == whole_; }
 
   std::vector<MPI_Comm> comms();  // once kReady: one for each blueprint but the last
   int error();                    // once kFailed: MPI's code
@@ -73,6 +84,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
 
   static inline std::atomic<int> unrevoked_ = 0;
 
+  const std::string whole_;
+  std::atomic<bool> is_released_ = false;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::atomic<Phase> phase_ = Phase::kCreating;  // changed under the mutex

@@ -239,10 +239,14 @@ bool is_any_window_transfer_open() {
          });
 }
 
-void retire_revoked_windows() {
+void retire_windows_of(const std::string& whole) {
   std::unique_lock lock(mutex);
-  for (const auto& [key, window] : windows) window->is_retired = window->is_revoked();
-  const std::vector<MPI_Win> handles = std::exchange(freed_early, {});
+  for (const auto& [key, window] : windows) {
+    if (window->generation->is_succeeded_on(whole)) window->is_retired = true;
+  }
+  std::vector<MPI_Win> handles;
+  for (MPI_Win handle : std::exchange(freed_early, {}))
+    (windows.at(handle)->is_retired ? handles : freed_early).push_back(handle);
   lock.unlock();
   for (MPI_Win handle : handles) free_now(handle);
 }

@@ -1,4 +1,5 @@
 /* For test_mpi_edges.py: the plays on windows. */
+#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <pset_mpi.h>
 #include <pthread.h>
@@ -182,6 +183,43 @@ static void free_amid_a_transfer(void) {
   expect(deleted[1] && deleted[2], "a window was kept after the rebuild");
 }
 
+/* The target frees the window, and rebuilds a second handle, on a set without the origin. */
+static void free_beside_a_second_handle(void) {
+  static int deleted;
+  MPI_Win window = MPI_WIN_NULL;
+  void* base = NULL;
+  int key = 0;
+  MPI_Win_create_keyval(MPI_WIN_NULL_COPY_FN, note_deletion, &key, NULL);
+  MPI_Win_allocate(sizeof cells, sizeof *cells, MPI_INFO_NULL, comms[0], (void*)&base, &window);
+  MPI_Win_set_attr(window, key, &deleted);
+  begin_long_transfer(window);
+  if (rank >= TARGET) {
+    pset_mpi* second = NULL;
+    MPI_Comm atmosphere = MPI_COMM_NULL;
+    MPI_Win_free(&window);
+    pset_mpi_open(me, "atmosphere", (const char*[]){"atmosphere"}, 1, &second);
+    expect(pset_mpi_rebuild(second, 0, PSET_FOREVER, &atmosphere, NULL) == PSET_OK, "no rebuild");
+    expect(!deleted, "another set's rebuild has freed the window");
+    pset_mpi_close(second);
+  }
+  rebuild();
+  expect(rank < TARGET || deleted, "the window was kept after its own rebuild");
+}
+
+static int block_poll(void) {
+  for (;;) pause();
+  return 0;
+}
+
+/* As at a deadlock within Open MPI. */
+static void endless_poll(void) {
+  int (*call_in_polls)(int (*)(void)) = NULL;
+  *(void**)&call_in_polls = dlsym(RTLD_DEFAULT, "opal_progress_register");
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == ORIGIN) call_in_polls(block_poll);
+  rebuild();
+}
+
 static void* revoke_soon(void* nothing) {
   usleep(random() % 30000);
   MPIX_Comm_revoke(comms[0]);
@@ -214,6 +252,8 @@ static void perform(const char* play) {
     if (pset_set_version(whole) == 1) free_after_a_cut();
     MPI_Iprobe(0, 0, MPI_COMM_SELF, (int[]){0}, MPI_STATUS_IGNORE);
   }
+  if (strcmp(play, "endless_poll") == 0 && pset_set_version(whole) == 1) endless_poll();
+  if (strcmp(play, "second_handle") == 0) free_beside_a_second_handle();
   if (strcmp(play, "free") == 0) free_amid_a_transfer();
   if (strncmp(play, "death_in_", 9) == 0 && pset_set_version(whole) == 1)
     transfers_beside_a_death(play + 9);

@@ -179,3 +179,15 @@ def test_a_window_can_be_freed_after_a_death_has_cut_a_long_read(monkeypatch):
 
 def test_a_poll_beside_the_close_of_a_connection_with_long_reads_hangs_no_rank():
     play("cut", 1, "mpi-window-plays", ["env", f"LD_PRELOAD={BIN.parent / 'lib/libslow_close.so'}"])
+
+
+def test_a_freed_window_outlasts_the_rebuild_of_another_handle():
+    play_on_window("second_handle", slots=1)
+
+
+def test_a_rank_whose_poll_never_returns_in_a_rebuild_makes_way():
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        job.start([BIN / "mpi-window-plays", "endless_poll"], 6, mpi_job.SMALL_LAYOUT, slots=1)
+        job.await_lines("^done", 6, unless="WRONG|Signal:")
+        assert len(job.find("makes way")) == 1
