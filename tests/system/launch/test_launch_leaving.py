@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import BIN, eventually, has_exited
+from harness import BIN, ROOT, eventually, has_exited
 from launched_nodes import Nodes
 
 TERMINATED = 128 + signal.SIGTERM
@@ -112,3 +112,26 @@ def test_partners_that_leave_while_out_of_touch_hand_over_their_copies(make_clus
         nodes.launch(node, *hasty)
     nodes.await_words(" finds", 4)
     assert "rank 0 finds state 0" in nodes.output(), "the checkpoint is lost"
+
+
+@pytest.mark.xfail(reason="a leaver deposits nothing until the log shows its world's end",
+                   match="AssertionError: the checkpoint is lost")
+def test_partners_that_leave_while_most_disks_hang_hand_over_their_copies(make_cluster, preload):
+    nodes = Nodes(make_cluster(), 4)
+    plain = nodes.job.env
+    nodes.job.env = plain | preload((ROOT / "tests/system/faulty_disk.c").read_text())
+    nodes.begin().job.env = plain
+    nodes.launch_all(*(word.replace("--grace=10m", "--grace=3s") for word in KEEPING))
+    nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
+    nodes.await_spares(2)
+    for node in 1, 2:
+        nodes.job.await_latest(node)
+    faults = [nodes.job.dir(node).with_suffix(".unsynced") for node in (1, 2, 3)]
+    for fault in faults:
+        fault.touch()
+    send_away(nodes, 1, 2)
+    for fault in faults:
+        fault.unlink()
+    nodes.await_words(" finds", 2)
+    for rank in range(2):
+        assert f"rank {rank} finds state {rank}" in nodes.output(), "the checkpoint is lost"

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -224,3 +225,19 @@ def test_launchers_outwait_a_pause_of_all_daemons(make_cluster):
     with contextlib.suppress(AssertionError):
         eventually(lambda: "leaves the job" in nodes.output(), 15)
     assert "leaves the job" not in nodes.output(), f"it left: {nodes.output()}"
+
+
+@pytest.mark.xfail(reason="a daemon without a log tells its supervisors no status",
+                   match="can't tell its status")
+def test_a_launcher_learns_the_status_from_a_daemon_that_is_back_empty(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin().launch_all(
+        "--patience=5s", "sh", "-c", "echo began; until [ -e stop ]; do sleep 0.05; done")
+    nodes.await_words("began", 2)
+    nodes.await_spares(1)
+    nodes.job.kill(2)
+    shutil.rmtree(nodes.job.dir(2))
+    nodes.await_words("began", 4)
+    (nodes.folder / "stop").touch()
+    assert nodes.status_of(1) == 0
+    nodes.job.spawn(2)
+    assert nodes.status_of(2) == 0
