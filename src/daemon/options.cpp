@@ -258,7 +258,10 @@ Result<std::variant<DaemonOptions, Printout>> parse_daemon_options(
   } catch (const CLI::ParseError& error) {
     return fail(PSET_BAD_ARGUMENT, "{}; see psetd --help", error.what());
   }
-  return interpret(flags);
+  // tl::expected's own conversion builds the value over a default one, and leaks what that owns.
+  return interpret(flags).map([](DaemonOptions&& options) {
+    return std::variant<DaemonOptions, Printout>(std::move(options));
+  });
 }
 
 }  // namespace pset
