@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/arp.hpp"
+#include "base/lists.hpp"
 
 namespace pset {
 namespace {
@@ -35,7 +36,7 @@ Log::Log(Membership membership, const Recovered& recovered, LogReader& disk, siz
       handed_commit_(recovered.commit),
       handed_readable_(recovered.readable),
       durable_readable_(recovered.readable),
-      torn_(recovered.torn && (recovered.readable || recovered.enlisted)),
+      torn_(recovered.torn && (recovered.readable || !recovered.enlisted.empty())),
       enlisted_(recovered.enlisted),
       handed_enlisted_(enlisted_) {
   if (recovered.base != Index()) {
@@ -114,6 +115,12 @@ void Log::adopt(Term term) {
   matched_ = commit_;
 }
 
+void Log::enlist(JobId job) { add_once(enlisted_, Enlistment{job, membership_.incarnation()}); }
+
+bool Log::has_enlisted(JobId job) const {
+  return std::ranges::count(durable_enlisted_, Enlistment{job, membership_.incarnation()}) != 0;
+}
+
 void Log::append(EntryPointer entry) {
   index_entry(*entry);
   tail_bytes_ += weight_of(*entry);
@@ -131,8 +138,10 @@ void Log::index_entry(const Entry& entry) {
     // All copies of a job's first entry are equal, so nothing can ever replace it.
     genesis_ = in_force(*entry.genesis);
     commit_through(last_);
-    if (const auto self = membership_.self(); self && enlisted_)
-      readable_ = readable_ || membership_.latest().incarnation(*self) == enlisted_->incarnation;
+    if (const auto self = membership_.self(); self && !readable_) {
+      const Incarnation named = membership_.latest().incarnation(*self);
+      readable_ = std::ranges::count(enlisted_, named, &Enlistment::incarnation) != 0;
+    }
   }
 }
 

@@ -64,11 +64,10 @@ class Log {
   // Does nothing unless the term is higher.
   void adopt(Term term);
   // Stores that this incarnation has said yes to a census. A first entry that names it then shows
-  // that this disk has lost nothing of the job, and makes the log readable.
-  void enlist(JobId job) { enlisted_ = {job, membership_.incarnation()}; }
-  [[nodiscard]] bool has_enlisted(JobId job) const {
-    return durable_enlisted_ == Enlistment{job, membership_.incarnation()};
-  }
+  // that this disk has lost nothing of the job, and makes the log readable. Earlier yeses stay,
+  // since any of them may have led to a first entry.
+  void enlist(JobId job);
+  [[nodiscard]] bool has_enlisted(JobId job) const;
   // For the coordinator of the current term, and for `pset init`.
   void append(EntryPointer entry);
   // Takes what it can of a segment of any term, and adopts that term. False if there is a gap.
@@ -171,9 +170,9 @@ class Log {
   bool durable_readable_;
   bool torn_;
   bool handed_torn_ = false;  // the start has cut the torn record, so only a write keeps the fact
-  std::optional<Enlistment> enlisted_;
-  std::optional<Enlistment> handed_enlisted_;
-  std::optional<Enlistment> durable_enlisted_;
+  std::vector<Enlistment> enlisted_;
+  std::vector<Enlistment> handed_enlisted_;
+  std::vector<Enlistment> durable_enlisted_;
   bool handed_all_ = false;  // the last write reached the end that the log had then
   bool writing_ = false;
   Time handed_at_{};

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "agreement/snapshot.hpp"
@@ -32,7 +31,7 @@ struct Write {
   // It becomes the base, which `archive` reaches exactly. `first` is beyond it.
   std::shared_ptr<const SnapshotParts> snapshot;
   bool torn = false;  // from the dropping of a bad last record until the daemon is admitted
-  std::optional<Enlistment> enlisted;  // only while the log is empty
+  std::vector<Enlistment> enlisted;  // only while the log is empty
 };
 
 // What a disk held at start-up: the last write's state. After damage, `readable` is false.
@@ -42,8 +41,8 @@ struct Recovered {
   Index commit;
   Index last;
   Index base;
-  bool torn = false;  // a last record was dropped, which may have been acknowledged
-  std::optional<Enlistment> enlisted;  // none after damage
+  bool torn = false;                 // a last record was dropped, which may have been acknowledged
+  std::vector<Enlistment> enlisted;  // none after damage
 };
 
 // Reads what finished writes have stored. Each call can fail with PSET_PENDING: ask again at a

@@ -63,7 +63,7 @@ Result<> NodeRunner::read_log(DirectoryLock lock) {
         const Recovered stored = disk_->log().state();
         node_.emplace(make_config(*around_.options), stored, disk_->log(), current_time());
         if (stored.readable) other_runs_.note_readable();
-        if (stored.enlisted) other_runs_.note_census(stored.enlisted->job);
+        for (const Enlistment& yes : stored.enlisted) other_runs_.note_census(yes.job);
         operations_.emplace(*node_);
         // Its processes must find it again well within their timeout.
         disk_->begin(std::min(kStartPatience, node_->settings().process_timeout / 4));

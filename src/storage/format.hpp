@@ -71,7 +71,7 @@ struct Record {
   std::optional<JobIdentity> job;       // whose log this is; one record of a file says so
   std::vector<uint64_t> piece_offsets;  // in the file
   bool torn = false;
-  std::optional<Enlistment> enlisted;
+  std::vector<Enlistment> enlisted;
   PSET_FIELDS(term, readable, commit, first, base, job, torn, enlisted)
 };
 

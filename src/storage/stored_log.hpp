@@ -34,7 +34,7 @@ class StoredLog : public LogReader {
   [[nodiscard]] const std::optional<JobIdentity>& job() const { return job_; }
   [[nodiscard]] bool has_records() const { return end_.offset > log_format::kFileHeaderBytes; }
   // It holds a yes to a census, and so no entry. That `pset init` may have failed.
-  [[nodiscard]] bool has_only_enlisted() const { return state_.enlisted.has_value(); }
+  [[nodiscard]] bool has_only_enlisted() const { return !state_.enlisted.empty(); }
   // Only entries through `commit` are known to be committed. It can lag a running daemon's.
   [[nodiscard]] const Recovered& state() const { return state_; }
   // Empty, or where and how the file is damaged. A torn tail is no damage. Reads may find more.

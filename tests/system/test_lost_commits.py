@@ -124,7 +124,6 @@ def test_a_crash_while_only_the_founder_has_the_first_entry_loses_no_log(make_cl
     assert create(job, "ice") == 1
 
 
-@pytest.mark.xfail(reason="a disk keeps only its last yes", match="AssertionError: too many")
 def test_a_second_init_that_fails_takes_back_no_yes_to_the_first(make_cluster):
     job = crash_while_only_the_founder_has_the_first_entry(make_cluster)
     job.start(2), job.start(3)

@@ -146,25 +146,27 @@ TEST_F(Log, ACutOfATornWriteIsKnownAfterASecondCrash) {
   for (int start = 0; start < 3; ++start) EXPECT_TRUE(must(open())->stored().state().torn);
 }
 
-constexpr Enlistment kEnlistment{JobId(7), Incarnation(8)};
+std::vector<Enlistment> two_yeses() {
+  return {{JobId(7), Incarnation(8)}, {JobId(5), Incarnation(6)}};
+}
 
 TEST_F(Log, AYesToACensusOutlastsATornWriteButNotDamage) {
-  must(must(open())->append({.first = Index(1), .enlisted = kEnlistment}));
+  must(must(open())->append({.first = Index(1), .enlisted = two_yeses()}));
   const auto bounds = fill({"a", "b"});
   std::string whole = dir_.read("log");
   dir_.write("log", whole.substr(0, bounds[1] - 1));
   for (int start = 0; start < 2; ++start) {
     const Recovered state = must(open())->stored().state();
-    EXPECT_TRUE(state.torn && state.enlisted == kEnlistment);
+    EXPECT_TRUE(state.torn && state.enlisted == two_yeses());
   }
   whole[bounds[1] - 1] ^= 0x40;
   dir_.write("log", whole);
   for (int start = 0; start < 2; ++start)
-    EXPECT_EQ(must(open())->stored().state().enlisted, std::nullopt);
+    EXPECT_TRUE(must(open())->stored().state().enlisted.empty());
 }
 
 TEST_F(Log, AYesToACensusKeepsNoOtherDaemonOut) {
-  must(must(open())->append({.first = Index(1), .enlisted = kEnlistment}));
+  must(must(open())->append({.first = Index(1), .enlisted = two_yeses()}));
   EXPECT_FALSE(must(open(make_address(0x7f000002, 7738)))->stored().has_records());
 }
 
