@@ -1,5 +1,6 @@
 #include "storage/log_keeper.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 namespace pset {
@@ -13,11 +14,18 @@ bool is_same_log(const StoredLog* known, const StoredLog& found) {
   return found.state().last == last && (last == Index() || found.end().salt == known->end().salt);
 }
 
-std::optional<std::chrono::nanoseconds> last_change_of(const StoredLog& log) {
+std::optional<std::chrono::nanoseconds> last_change_of(const Descriptor& file) {
   struct stat facts {};
-  if (::fstat(log.file().descriptor().get(), &facts) != 0) return std::nullopt;
+  if (::fstat(file.get(), &facts) != 0) return std::nullopt;
   return std::chrono::seconds(facts.st_mtim.tv_sec) +
          std::chrono::nanoseconds(facts.st_mtim.tv_nsec);
+}
+
+// By the clock that dates the files there. It takes no room.
+std::optional<std::chrono::nanoseconds> present_time_in(const std::filesystem::path& dir) {
+  const Descriptor folder(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || ::futimens(folder.get(), nullptr) != 0) return std::nullopt;
+  return last_change_of(folder);
 }
 
 std::string describe_retirement(const Result<bool>& retired) {
@@ -93,6 +101,7 @@ void LogKeeper::prepare() {
 }
 
 void LogKeeper::begin() {
+  began_at_ = present_time_in(options_.dir);
   end_chore(reopen().and_then([&] { return check_whole(); }));
 }
 
@@ -173,7 +182,8 @@ void LogKeeper::inspect() {
 
 Result<> LogKeeper::examine() {
   Result<> sound = chore_.spoiled ? confirm_damage(*chore_.spoiled) : Result<>();
-  if (sound && loss_ == Loss::kChanged) sound = clear_way({});
+  // Opening a log that has come meanwhile would write to it.
+  if (sound && stored() == nullptr && loss_ != Loss::kDamaged) sound = clear_way({});
   if (sound && log_) sound = secure(*log_);
   if (sound && chore_.fetch && !doubted_) {
     sound = fetch(*chore_.fetch).map([&] {
@@ -239,7 +249,6 @@ Result<> LogKeeper::reopen() {
         if (!is_same_log(unopened_.get(), log->stored()))
           return lose("it was replaced", Loss::kChanged);
         return secure(*log).map([&] {
-          if (!began_at_) began_at_ = last_change_of(log->stored());
           chore_.opened = std::move(log);
           check_archive(chore_.opened->stored());
         });
@@ -297,7 +306,7 @@ Result<> LogKeeper::yield_to(const StoredLog* found, const Recovered& held) {
                 options_.dir.string());
   }
   if (found == nullptr || !succession_.prefers(*found, held)) return {};
-  const auto changed_at = last_change_of(*found);
+  const auto changed_at = last_change_of(found->file().descriptor());
   const bool is_older = changed_at && changed_at < began_at_;
   if (options_.makes_room.value_or(true) && !found->ends_in_room() && !is_older) {
     return fail(PSET_SYSTEM_ERROR,

@@ -147,7 +147,7 @@ class LogKeeper final : public LogReader {
   unsigned strandings_ = 0;                           // in a row, with no such log at the path
   bool has_pardoned_ = false;                         // damage that a second reading did not show
   std::optional<uint64_t> better_end_;                // of a better log, at the last look
-  std::optional<std::chrono::nanoseconds> began_at_;  // by the clock of its first log's file system
+  std::optional<std::chrono::nanoseconds> began_at_;  // by the clock of its first file system
   std::optional<Loss> loss_;                          // until the files have been set aside
   // Closing a deleted file can block, so the next chore does it.
   std::vector<std::shared_ptr<void>> discarded_;

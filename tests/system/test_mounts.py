@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import by_hand
 import pset
@@ -111,21 +112,38 @@ def test_a_mount_that_comes_and_goes_costs_no_vote(disk):
     assert all_have_said(job, "marked the old one")
 
 
-@pytest.mark.xfail(reason="without a log of its own, it can't tell an old file from half a copy",
-                   match="AssertionError: they wait for the rest")
-def test_daemons_that_could_make_no_log_take_late_ones_without_room(disk):
+def leave_logs_without_room(disk):
     job = disk.job.begin()
     create(job, "ice")
     job.kill(*job.nodes)
     for node in job.nodes:
         use_up_room(job.dir(node) / "log")
-    assert disk.unmount()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k,mode=700", "none", disk.point],
-                   check=True)
-    (disk.point / "filler").write_bytes(bytes(4096))
+
+
+def start_before_the_mount(disk):
+    job = disk.job
     for node in job.nodes:
         job.start(node)
     assert disk.mount()
     eventually(lambda: all_have_said(job, "waits for the rest")
                or job.status(1).get("good_standing"))
     assert job.pset(1, "get", "ice").returncode == 0, "they wait for the rest"
+
+
+def test_daemons_that_could_make_no_log_take_late_ones_without_room(disk):
+    leave_logs_without_room(disk)
+    assert disk.unmount()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k,mode=700", "none", disk.point],
+                   check=True)
+    (disk.point / "filler").write_bytes(bytes(4096))
+    start_before_the_mount(disk)
+
+
+@pytest.mark.xfail(reason="a log that seems newer than the daemon looks like half a copy",
+                   match="AssertionError: they wait for the rest")
+def test_daemons_whose_clocks_are_behind_take_late_logs_without_room(disk):
+    leave_logs_without_room(disk)
+    for node in disk.job.nodes:
+        os.utime(disk.job.dir(node) / "log", (time.time() + 3600,) * 2)
+    assert disk.unmount()
+    start_before_the_mount(disk)
