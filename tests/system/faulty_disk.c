@@ -2,7 +2,8 @@
  * their writes and syncs don't return while DIR.hung does. For standard error, wherever it is, only
  * DIR.stalled counts, and holds up its writes. While DIR.unsynced exists only syncs wait, and while
  * DIR.unread does, only reads of entries. While DIR.frozen does, no name there can be removed.
- * While DIR.stale does, pread() gives ESTALE. */
+ * While DIR.stale does, pread() gives ESTALE. While DIR.slow does, each read of entries that may
+ * wait takes 20 ms. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -49,6 +50,7 @@ ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
 
 ssize_t preadv2(int descriptor, const struct iovec* parts, int count, off_t offset, int flags) {
   while (flags == 0 && has_fault(descriptor, "unread")) usleep(5000);
+  if (flags == 0 && has_fault(descriptor, "slow")) usleep(20000);
   return syscall(SYS_preadv2, descriptor, parts, count, offset, 0, flags);
 }
 

@@ -1,6 +1,7 @@
 """A running job against disks that fill or hang, files that vanish, and a stalled stderr."""
 
 import contextlib
+import ctypes
 import os
 import shutil
 import signal
@@ -320,6 +321,34 @@ def test_the_port_answers_while_the_log_is_being_opened(job):
         eventually(lambda: probe(address_of(job, 2)))
         with socket.socket(socket.AF_UNIX) as admin:
             assert admin.connect_ex(str(job.node(2) / "admin.sock")) != 0
+
+
+def lengthen(log, size):
+    """Repeats its last record, which changes nothing that it says."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, *[ctypes.c_uint64] * 2), ctypes.c_uint32
+    data = bytearray(log.read_bytes())
+    salt, = struct.unpack_from("<Q", data, 20)
+    last = by_hand.record_around(data, len(data.rstrip(b"\xa5")) - 1)
+    length, rest = len(last) - 16, data[last.start + 8:last.stop]
+    del data[last.stop:]
+    while len(data) < size:
+        check = xxh3(struct.pack("<Q", length), 8, salt + len(data))
+        data += struct.pack("<II", length, check) + rest
+    log.write_bytes(data)
+
+
+def test_a_restart_of_all_waits_for_a_daemon_that_is_long_in_reading_its_log(job):
+    """As at an upgrade from a release that did not compact."""
+    job.begin()
+    for node in range(3):
+        job.kill_daemon(node)
+    lengthen(job.node(2) / "log", 3 << 19)  # two readings take 8 s
+    with ThreadPoolExecutor() as pool, job.fault("slow", 2):
+        list(pool.map(job.restart_daemon, [2, 1, 0]))
+    assert not any(job.node(2).glob("log.damaged.*"))
+    job.create("ice", node=2)
+    job.assert_ranks_untouched()
 
 
 def test_a_daemon_whose_sync_hangs_leaves_a_note_of_the_end(job, monkeypatch):
