@@ -6,3 +6,5 @@
 - **Test.** `SlowLinks.ADaemonKeepsItsProcessWhileABacklogOfLongEntriesComes`.
 - **Cost.** After an outage, a link that is slower than the log is found out only at the end of its first backlog.
 - **Left.** A daemon whose lag has grown by then still counts as stuck, as when it needs a second long snapshot.
+  In the simulator, links of 20 kB/s and 40 s of 1,500 new sets a second cost the process; 800 a second did not. `test_open_fault[ABacklogThatGrows]` has that run.
+- **A failed attempt.** With every arriving backlog excused, the process was still evicted. So the rule above is not the whole cause, and the rest was not traced.

@@ -6,5 +6,6 @@
   Only a stall of over a ride-through makes daemons ask for new proof.
 - **Fix.** When such a Beat finds its quorum promptly, the next goes out at once. The script, now `AStallOfAll.*`, failed before. It costs one Beat after each stall.
 - **Left.** A freeze within that Beat's round trip.
-- **Not tried.** To count the wait from the Beat's last majority. That also brings elections sooner under loss and load, so it needs a full batch of seeds.
+- **Built, but not taken.** To count the wait from such a Beat's last majority, down to one election timeout. The script then passed at ten phases of the Beat, at all of which it fails now.
+  That also brings elections sooner under loss and load, and neither seeds nor a starved job were run with it.
 - **Test.** `test_open_fault[ACoordinatorThatFreezes]`, an expected failure.

@@ -11,7 +11,7 @@
 The stop in the second case stays: two of four seats are dead, just as if the joiner had died a moment after its join. Giving up the dead node's seat in the same
 entry would avoid it, but would retire a node that is only rebooting, against `--retire-after`. **Cost:** a join waits for one sync.
 
-No other rule avoids the stop either:
+These were rejected on paper too, and none was built:
 
 - To take the join back helps only until it is committed. The joiner may die a moment later.
 - To let half of an even roster decide, such as the half without the newest seat, is safe. But an exact half is promised to refuse.

@@ -240,8 +240,8 @@ TEST(SlowLinks, ALaggardThatPullsIsSentNoEntryInAWave) {
   EXPECT_EQ(pushes, 2);
 }
 
-// Short entries are logged faster than the long ones that it lacks can come.
-TEST(SlowLinks, ADaemonKeepsItsProcessWhileABacklogOfLongEntriesComes) {
+// New entries are logged faster than the long ones that it lacks can come.
+void fetch_a_backlog_of_long_entries(bool new_ones_are_long) {
   Stage stage({.nodes = 3,
                .settings = {.arp_wait = kArpRetry},
                .compaction = {.period_bytes = size_t{1} << 30}},
@@ -256,10 +256,21 @@ TEST(SlowLinks, ADaemonKeepsItsProcessWhileABacklogOfLongEntriesComes) {
   for (Daemon& daemon : stage.cluster.daemons()) daemon.link().set_rate(20'000);
   stage.daemon(home).start();
   for (int turn = 0; turn < 40; ++turn) {
-    stage.start(author, create(fmt::format("s{}", turn)));
+    const std::string name = fmt::format("s{}", turn);
+    stage.start(author, new_ones_are_long ? many_sets(name, 1500) : create(name));
     stage.run_for(1s);
   }
+  ASSERT_TRUE(stage.eventually(
+      [&] { return stage.daemon(home).status().commit == stage.cluster.ledger().last(); }, 120s));
   EXPECT_THAT(stage.members("ocean"), testing::Contains(home + 1));
+}
+
+TEST(SlowLinks, ADaemonKeepsItsProcessWhileABacklogOfLongEntriesComes) {
+  fetch_a_backlog_of_long_entries(false);
+}
+
+TEST(OpenFaults, DISABLED_ABacklogThatGrowsCostsNoProcess) {
+  fetch_a_backlog_of_long_entries(true);
 }
 
 // Until the queue first delivers, the next test's run looks just the same.
