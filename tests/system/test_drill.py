@@ -253,6 +253,13 @@ def test_a_strike_waits_for_a_meeting_that_begins_after_the_scenarios_end(drill)
     assert {strike["do"] for strike in drill.records("strike")} == {"power_off", "kill_process"}
 
 
+def test_the_load_goes_on_while_a_strike_waits_for_a_round(drill):
+    drill.play(2, '[[load]]\nop = "create_delete"\nrate_per_s = 10\nfrom_s = 1.999\n',
+               event(0.2, "publish", set="ocean", count=1),
+               event(1.5, "kill_process", nodes=[9], during="agreement"))
+    assert "kill_process" in {strike["do"] for strike in drill.records("strike")}
+
+
 def test_a_second_strike_on_the_coordinator_in_one_round_waits_for_the_next(drill):
     kill = event(0.5, "kill_daemon", which="coordinator", during="agreement")
     drill.play(5, LOAD, kill, kill)

@@ -13,11 +13,12 @@ Script make_script(const Plan& plan) {
   const Scenario& scenario = plan.scenario;
   Script script{{scenario.name, scenario.seed, scenario.cluster, scenario.all_nodes(), plan.sets,
                  plan.groups, scenario.expect}};
+  constexpr Nanos kUntilStopped = std::chrono::years(1);
   for (const Load& load : scenario.loads) {
     if (load.rate_per_s < 1e-6) continue;
     script.loads.push_back({load.op, from_seconds(1 / load.rate_per_s),
                             static_cast<uint32_t>(std::lround(load.zipf * 1000)), load.from,
-                            std::min(load.until, scenario.duration)});
+                            load.until < scenario.duration ? load.until : kUntilStopped});
   }
   for (const Event& event : scenario.events) {
     if (event.victims.set) add_once(script.watched, *event.victims.set);
@@ -113,14 +114,15 @@ void Company::play_events(Casting& casting, Nanos from) {
   director_.begin(casting, job.start, from);
   report_time((from / kProgressEvery + 1) * kProgressEvery);
   agenda.run_until(job.start + plan.scenario.duration);
-  board.shared().load_stopped = true;
   // The last strike may set off the round that another event waits for, and on a busy machine its
-  // repair may take all the time that the promises allow.
-  const auto is_over = [&] {
+  // repair may take all the time that the promises allow. Or only the load brings that round.
+  const auto is_wait_over = [&] {
     const bool may_come = last_strike() != job.start && now() < last_strike() + kSettleLimit;
-    return !director_.is_striking() && !(director_.is_waiting() && may_come);
+    return !(director_.is_waiting() && may_come);
   };
-  agenda.run_until(is_over, kForever);
+  agenda.run_until(is_wait_over, kForever);
+  board.shared().load_stopped = true;
+  agenda.run_until([&] { return !director_.is_striking() && is_wait_over(); }, kForever);
   director_.end();
 }
 
