@@ -1,6 +1,7 @@
 """Shared fixtures. harness.py has the Cluster that they give."""
 
 import contextlib
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -32,3 +33,14 @@ def job(cluster):
     cluster.ranks = [cluster.start_rank(rank, rank % 3) for rank in range(8)]
     eventually(lambda: cluster.version("coupled") and cluster.status()["processes"] == 8)
     return cluster
+
+
+@pytest.fixture
+def preload(tmp_path):
+    """Returns the variables that load C text into every process."""
+    def build(source):
+        shim = tmp_path / "shim.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=source, text=True,
+                       check=True)
+        return {"LD_PRELOAD": str(shim), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    return build

@@ -119,6 +119,19 @@ def test_a_second_daemon_disturbs_neither_the_directory_nor_the_port(daemons):
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_a_signal_ends_it_with_0_while_its_start_hangs(daemons, preload, number):
+    hanging = preload(r"""#include <unistd.h>
+        int listen(int socket, int backlog) {
+          for (write(1, "hung\n", 5);;) pause();
+        }""")
+    settings = (f"{name}={value}" for name, value in hanging.items())
+    daemon = daemons.cluster.start(["env", *settings, *daemons.command()], stdout=subprocess.PIPE)
+    assert daemon.stdout.readline() == "hung\n"
+    daemon.send_signal(number)
+    assert daemon.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 def test_a_signal_ends_it_cleanly(daemons, number):
     daemon = daemons.start()
     # Until its loop runs, a signal ends it at once, since its disk may hang.

@@ -81,17 +81,6 @@ def start_job(start_world):
 
 
 @pytest.fixture
-def preload(tmp_path):
-    """Returns the variables that load C text into every process."""
-    def build(source):
-        shim = tmp_path / "shim.so"
-        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=source, text=True,
-                       check=True)
-        return {"LD_PRELOAD": str(shim), "ASAN_OPTIONS": "verify_asan_link_order=0"}
-    return build
-
-
-@pytest.fixture
 def shell_rank():
     return SHELL_RANK
 

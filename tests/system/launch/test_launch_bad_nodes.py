@@ -9,7 +9,6 @@ import shutil
 import signal
 import struct
 import subprocess
-from datetime import datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -274,10 +273,7 @@ def test_a_hung_mount_behind_a_wrapper_costs_no_job(make_cluster, undo, start):
     bad.hung_mount()
     for node in nodes.job.nodes:
         nodes.launch(node, "sh", "-c", start.format(bad.program) if node == 1 else "true")
-    assert nodes.status_of(2) == 0 and "start hangs" in nodes.pset("log")
-    times = [datetime.fromisoformat(line.split("  ")[0])
-             for line in nodes.pset("log").splitlines() if line[:1].isdigit()]
-    assert times[-1] - times[0] < timedelta(seconds=15)
+    assert nodes.launchers[2].wait(15) == 0 and "start hangs" in nodes.pset("log")
 
 
 def test_a_helper_on_a_hung_mount_is_no_hung_start(make_cluster, undo):
