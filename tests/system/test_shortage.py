@@ -253,7 +253,7 @@ def test_a_daemon_catches_up_after_short_pauses_on_a_very_slow_link(make_cluster
     check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3, restarts=2)
 
 
-def check_dead_process_goes(make_cluster, survivors):
+def check_dead_process_goes(make_cluster, survivors, rate="1mbit"):
     job = Job(make_cluster(), [1, 2, 3]).begin()
     first = job.nodes[job.status(1)["coordinator"]]
     slow = first % 3 + 1
@@ -268,7 +268,7 @@ def check_dead_process_goes(make_cluster, survivors):
     job.start_rank(first, command=[sys.executable, "-c", CHURN, "400", "1.9"])
     time.sleep(3)
     rules = ["qdisc add dev lo root handle 1: htb",
-             "class add dev lo parent 1: classid 1:1 htb rate 1mbit",
+             f"class add dev lo parent 1: classid 1:1 htb rate {rate}",
              f"filter add dev lo parent 1: protocol ip u32 match ip dst {host(slow)} flowid 1:1"]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
     job.kill(slow)
@@ -289,6 +289,13 @@ def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_clu
 def test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags(make_cluster, request):
     if not ran_in_own_network(request, OWN_QUEUE):
         check_dead_process_goes(make_cluster, survivors=1)
+
+
+@pytest.mark.xfail(reason="it waits for the first snapshot, which takes over 20 s at this rate",
+                   match="assert 2 == 1")
+def test_a_dead_process_beside_a_live_one_does_not_wait_for_a_snapshot(make_cluster, request):
+    if not ran_in_own_network(request, OWN_QUEUE):
+        check_dead_process_goes(make_cluster, survivors=1, rate="250kbit")
 
 
 def published(me, change):
