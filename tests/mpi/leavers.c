@@ -5,6 +5,7 @@
  * writes    rank 2 leaves, writes its results like the others, and exits with the second argument
  * pair      the same for ranks 2 and 3, which exit once there is a file "exit"
  * all       as "writes", for all members at once
+ * last      at a file "send", rank 0 sends to rank 5, which takes it at "receive"; each then leaves
  * fails     ranks 2 and 3 leave, and rank 2 exits with 5
  * early     the ranks from the second argument on exit with 0 before they attach
  * late      rank 7 attaches once there is a file "attach" */
@@ -44,6 +45,14 @@ static int leave(pset_process* me) {
   return world_rank == 2 ? number : 0;
 }
 
+static int hand_over_last_cell(MPI_Comm all) {
+  await_file("send");
+  if (world_rank == 0) return MPI_Send(cells[0], 1, MPI_INT, MEMBERS - 1, 0, all);
+  if (world_rank != MEMBERS - 1) return MPI_SUCCESS;
+  await_file("receive");
+  return MPI_Recv(cells[0], 1, MPI_INT, 0, 0, all, MPI_STATUS_IGNORE);
+}
+
 int main(int argc, char** argv) {
   if (argc < 2 || pset_mpi_init() != PSET_OK) return 2;
   play = argv[1];
@@ -65,6 +74,10 @@ int main(int argc, char** argv) {
     MPI_Comm_rank(all, &rank);
     MPI_Comm_size(all, &size);
     dprintf(1, "rank %d is one of %d\n", world_rank, size);
+    if (plays("last")) {
+      if (!hand_over_last_cell(all)) return leave(me);
+      continue;
+    }
     for (int sums = 1; !MPI_Allreduce(cells[0], cells[1], CELLS, MPI_INT, MPI_SUM, all); ++sums) {
       if (sums == SUMS_BEFORE_LEAVING && is_to_leave(rank, size)) return leave(me);
     }

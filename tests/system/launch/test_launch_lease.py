@@ -150,6 +150,36 @@ def test_a_stop_that_comes_while_the_fuse_holds_a_rank_outlasts_that(start_world
         time.sleep(0.01)
 
 
+@pytest.mark.xfail(reason="a rank runs before the guard's last SIGCONT",
+                   match="Error: it was continued")
+def test_a_stop_that_comes_just_as_a_rank_runs_again_lasts(make_cluster, tmp_path, preload):
+    """The backstop's SIGCONT for process P waits while there is a file P, which it fills."""
+    slow = preload(r"""#include <stdio.h>
+        #include <signal.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int kill(pid_t pid, int signal) {
+          char path[4096];
+          sprintf(path, "%s/%%d", pid);
+          while (signal == SIGCONT && truncate(path, 1) == 0) usleep(1000);
+          return syscall(SYS_kill, pid, signal);
+        }""" % tmp_path)
+    cluster, launcher, rank = launch_one_rank(make_cluster, prefix=loading_everywhere(slow))
+    backstop = int(stat_fields(stat_fields(rank)[1])[1])
+    cluster.json("hold")
+    launcher.send_signal(signal.SIGSTOP)
+    eventually(lambda: is_stopped(rank))
+    (gate := tmp_path / str(rank)).touch()
+    launcher.send_signal(signal.SIGCONT)
+    eventually(lambda: gate.stat().st_size and not is_stopped(rank))
+    os.kill(rank, signal.SIGSTOP)
+    eventually(lambda: is_stopped(rank))
+    gate.unlink()
+    turns = sleeps_of(backstop)
+    eventually(lambda: sleeps_of(backstop) > turns + 5)
+    assert is_stopped(rank), "it was continued"
+
+
 def test_ranks_go_on_whenever_the_fuse_dies(make_cluster, tmp_path, preload):
     """The fuse is killed just after one of the backstop's looks at it."""
     racing = preload(r"""#define _GNU_SOURCE

@@ -104,6 +104,21 @@ def test_pset_run_gives_the_ranks_status_without_pset_end(tmp_path, repair, word
     assert run.returncode == status
 
 
+@pytest.mark.xfail(reason="the leave fails its last call, and it rebuilds for ever",
+                   match="Error: a meeting waits for leavers")
+def test_a_job_ends_though_a_leave_has_cut_a_slower_ranks_last_call(job):
+    job.start([BIN / "mpi-leavers", "last"], 6, mpi_job.SMALL_LAYOUT, flags=["--stall=5s"])
+    job.await_lines("is one of 6", 6)
+    for name in "write", "send":
+        (job.folder / name).touch()
+    job.await_lines("results written", 5)
+    assert "has not ended" in job.pset("wait", "--timeout", "2s").stderr
+    (job.folder / "receive").touch()
+    waited = job.pset("wait", "--patience=0", "--timeout", "12s")
+    assert "lacks 5 ranks" not in job.pset("status").stdout, "a meeting waits for leavers"
+    assert "has not ended" not in waited.stderr
+
+
 def test_an_exit_with_0_before_attaching_is_a_leave(play):
     job = play("early", 5)
     job.await_lines("is one of 5", 5, unless="MPI_Finalize")
