@@ -1,9 +1,11 @@
 """Jobs whose first node, which has the script and its sruns, is lost or retired."""
 
 import re
+import time
 
 import pytest
-from slurm_site import LEAVER, WORKER, eventually, power_off, pset_on, reboot, run, set_down
+from slurm_site import (LEAVER, MEMBER, WORKER, cut_off, eventually, power_off, pset_on, reboot,
+                        run, set_down, shut_down)
 
 
 def end_without_first_node(job):
@@ -128,7 +130,7 @@ def test_a_job_is_requeued_if_its_first_node_is_taken_away_alive(submit, how):
     if how == "set-down":
         set_down(job.first_node())
     else:
-        run("kill", *run("ip", "netns", "pids", job.first_node()).split(), check=False)
+        shut_down(job.first_node())
     try:
         eventually(lambda: job.restarts() or not run("squeue", "--noheader"))
         if not job.restarts():
@@ -138,17 +140,44 @@ def test_a_job_is_requeued_if_its_first_node_is_taken_away_alive(submit, how):
     job.await_output("has begun", count=2)
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="the script sees only a final end")
+def test_a_job_that_is_shut_down_as_it_writes_results_does_not_run_again(submit):
+    job = submit("-N 3", "job.sbatch", "three.toml", *MEMBER,
+                 "me.end(); print('writing', flush=True); time.sleep(600)", tasks=1)
+    job.await_output("writing", count=3)
+    shut_down(job.first_node())
+    try:
+        eventually(lambda: job.restarts() or not run("squeue", "--noheader")
+                   or run("squeue", "--noheader", "--format=%N") == job.first_node())
+    finally:
+        reboot(job.first_node())
+    if job.restarts():
+        pytest.fail("it was requeued")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="its old verdict of a stall stands")
+def test_a_first_node_that_is_back_from_a_long_cut_ends_no_job(submit):
+    job = submit("-w nid00[1-4]", "job.sbatch", "three.toml", *LEAVER, tasks=1, PSET_STALL="5s",
+                 PSET_GRACE="1")
+    job.await_status(r"spares left +1")
+    with cut_off("nid001"):
+        job.await_output("has had no quorum")
+        time.sleep(60)  # until calls to Slurm have given up
+    time.sleep(25)  # beyond the script's second look
+    (job.folder / "go").touch()
+    eventually(lambda: not run("squeue", "--noheader"), 120)
+    if job.exit_status() != 0 or job.state(restarts=1).exists():
+        pytest.fail("its first run was ended")
+
+
 def test_an_outage_of_a_retired_first_node_ends_no_job(submit):
     job = submit("-w nid00[1-4]", "job.sbatch", "three.toml", *LEAVER, tasks=1)
     job.await_status(r"spares left +1")
     job.pset("drain", "nid001")
     job.pset("retire", "nid001")
     eventually((job.state() / "first-daemon-gone").exists)
-    run("ip", "link", "set", "port1", "down")
-    try:
+    with cut_off("nid001"):
         eventually(lambda: re.search("shows the job's end$", job.output(), re.M), 120)
-    finally:
-        run("ip", "link", "set", "port1", "up")
     (job.folder / "go").touch()
     eventually(lambda: not run("squeue", "--noheader"), 120)
     assert (job.exit_status(), job.restarts()) == (0, 0)

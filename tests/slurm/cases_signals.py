@@ -6,6 +6,7 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
 from slurm_site import WORKER, eventually, run
 
 
@@ -63,6 +64,18 @@ def test_a_last_checkpoint_may_take_as_long_as_slurm_allows(default_kill_wait, s
     run("scancel", job.id)
     eventually(lambda: not run("squeue", "--noheader"))
     assert (job.folder / "saved").exists()
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="it passes for the first node's shutdown")
+def test_sigterm_to_the_full_job_requeues_nothing(submit):
+    program = "trap 'sleep 2; exit 3' TERM; echo ready; while :; do sleep 0.1; done"
+    job = submit("-N 3", "job.sbatch", "three.toml", "sh", "-c", program, tasks=1)
+    job.await_output("ready", count=3)
+    run("scancel", "--full", "--signal=TERM", job.id)
+    eventually(lambda: job.restarts() or not run("squeue", "--noheader"))
+    if job.restarts():
+        pytest.fail("it was requeued")
+    assert job.exit_status() != 0
 
 
 def start_counting_warnings(submit):

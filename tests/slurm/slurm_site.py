@@ -61,6 +61,20 @@ def power_off(node):
     eventually(lambda: not any(map(is_running, pids)))
 
 
+def shut_down(node):
+    """The first half of a shutdown: everything on it gets SIGTERM."""
+    run("kill", *run("ip", "netns", "pids", node).split(), check=False)
+
+
+@contextlib.contextmanager
+def cut_off(node):
+    run("ip", "link", "set", f"port{node[-1]}", "down")
+    try:
+        yield
+    finally:
+        run("ip", "link", "set", f"port{node[-1]}", "up")
+
+
 def reboot(node):
     """Everything on it dies at once, and Slurm is told."""
     power_off(node)
