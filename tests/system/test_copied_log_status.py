@@ -6,6 +6,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
+import by_hand
 import pytest
 from harness import Cluster, eventually, run_pset
 from task_job import LAYOUT
@@ -44,6 +45,27 @@ def test_a_whole_copy_of_an_unfinished_log_from_memory_is_sound(tmp_path):
         finally:
             cluster.close()
     log = run_pset("log", "--dir", tmp_path)
-    undecided = ("pset: its daemons were stopped in mid-work; the last 1 of its entries may be "
-                 "committed, and can't be shown\n")
-    assert log.returncode == 0 and re.sub(r"\d+", "1", log.stderr) in ("", undecided)
+    unfinished = ("pset: this copy of the log has no end, so it can't tell what has become of the "
+                  r"job(; the last \d+ of its entries may be committed, and can't be shown)?\n")
+    assert log.returncode == 0 and re.fullmatch(unfinished, log.stderr)
+
+
+def test_a_copy_of_a_dead_nodes_log_does_not_pass_for_the_whole_history(make_cluster):
+    job = by_hand.Job(make_cluster(), [1, 2, 3]).begin()
+    assert job.pset(1, "publish", "create", "early", "none").returncode == 0
+    job.dir(4).mkdir()
+
+    def copy_has_no_undecided_entry():
+        shutil.copy(job.dir(3) / "log", job.dir(4))
+        log = job.pset(4, "log")
+        return log.returncode == 0 and "early@1" in log.stdout and "committed" not in log.stderr
+
+    eventually(copy_has_no_undecided_entry)
+    job.kill(3)
+    eventually(lambda: job.pset(1, "publish", "create", "late", "none").returncode == 0
+               or job.pset(1, "get", "late").returncode == 0)
+    report = job.pset(4, "report", "-o", job.cluster.folder / "page")
+    assert report.returncode == 1 and "no verdict" in report.stdout
+    assert job.pset(4, "get", "late@1").returncode == 1
+    for command in ["log"], ["diff", "early@1", "early@1"]:
+        assert "has no end" in job.pset(4, *command).stderr

@@ -100,6 +100,8 @@ void JobLog::read_alone(const fs::path& dir) {
     lack("this copy of the log has no end, and may be cut short");
   } else if (has_had_daemon(dir) || std::ranges::any_of(nodes, has_daemon)) {
     gap_ = "this node's daemon does not answer, so its log can't tell what has become of the job";
+  } else if (std::ranges::any_of(nodes, is_a_copy)) {
+    gap_ = "this copy of the log has no end, so it can't tell what has become of the job";
   }
   if (const uint64_t more = log_->state().last.value - last_.value; more != 0) {
     gap_ += fmt::format("{}the last {} of its entries may be committed, and can't be shown",
