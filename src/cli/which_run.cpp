@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/duration.hpp"
+#include "base/files.hpp"
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
 #include "cli/output.hpp"
@@ -33,6 +34,11 @@ std::optional<End> end_shown_in(const fs::path& dir) {
   return end;
 }
 
+bool is_shelved_cluster(const fs::path& folder) {
+  return is_local_cluster(folder.parent_path()) &&
+         folder == previous_directory(folder.parent_path());
+}
+
 }  // namespace
 
 // Releases up to 0.4.0 gave the lock a name that a user's file may have too.
@@ -40,10 +46,20 @@ bool has_had_daemon(const fs::path& dir) {
   return id_of(dir / kLockName) || (id_of(dir / "lock") && read_job_note(dir));
 }
 
-bool is_shelved_cluster(const fs::path& dir) {
+bool is_shelved(const fs::path& dir) {
   const fs::path folder = fs::weakly_canonical(dir);
-  return is_local_cluster(folder.parent_path()) &&
-         folder == previous_directory(folder.parent_path());
+  const fs::path above = folder.parent_path();
+  return is_shelved_cluster(folder) || is_shelved_cluster(above) ||
+         (above.filename() == kEarlierName && has_had_daemon(above.parent_path()) &&
+          std::ranges::none_of(daemon_directories(folder), has_had_daemon));
+}
+
+// An empty lock file proves nothing: a full disk leaves one, and so did earlier releases.
+bool is_copied_folder(const fs::path& dir) {
+  return std::ranges::all_of(daemon_directories(dir), [](const fs::path& node) {
+    return !read_text_file(node / kLockName).value_or("").empty() && is_a_copy(node) &&
+           !has_daemon(node);
+  });
 }
 
 JobId run_id_in(const fs::path& dir) {
@@ -60,7 +76,7 @@ JobId run_id_in(const fs::path& dir) {
 
 void require_meant_run(const fs::path& dir) {
   const JobId meant = JobClaim::from_environment().run;
-  if (meant == JobId() || is_shelved_cluster(dir) || is_shelved_cluster(dir.parent_path()) ||
+  if (meant == JobId() || is_shelved(dir) || is_copied_folder(dir) ||
       std::ranges::none_of(daemon_directories(dir), has_had_daemon)) {
     return;
   }

@@ -13,8 +13,11 @@ namespace pset::cli {
 // False for a copy of a log alone, and for a whole cluster's folder.
 [[nodiscard]] bool has_had_daemon(const std::filesystem::path& dir);
 
-// A local cluster that its successor has set aside.
-[[nodiscard]] bool is_shelved_cluster(const std::filesystem::path& dir);
+// A log or a local cluster that its successor has set aside. No run starts there.
+[[nodiscard]] bool is_shelved(const std::filesystem::path& dir);
+
+// A copy of a daemon's or a local cluster's whole directory, in which no daemon has run yet.
+[[nodiscard]] bool is_copied_folder(const std::filesystem::path& dir);
 
 // Of the run in a daemon's or a local cluster's directory; 0 if none shows.
 [[nodiscard]] JobId run_id_in(const std::filesystem::path& dir);

@@ -181,6 +181,42 @@ def test_a_copy_of_a_log_is_read_whatever_run_the_id_names(make_cluster):
     assert job.id in job.pset(2, "log").stdout
 
 
+def copy_folder(source, target):
+    shutil.copytree(source, target, symlinks=True, ignore=shutil.ignore_patterns("*.sock"))
+
+
+def test_a_copied_folder_is_read_whatever_run_the_id_names(make_cluster):
+    job = begin(make_cluster(), 1)
+    end(job)
+    copy_folder(job.dir(1), job.dir(2))
+    job.env["PSET_JOB_ID"] = "1234"
+    assert job.id in job.pset(2, "log").stdout
+
+
+def test_wait_needs_no_id_for_a_copied_folder_or_a_shelf(make_cluster):
+    job = begin(make_cluster(), 1)
+    end(job, 7)
+    copy_folder(job.dir(1), job.dir(2))
+    assert job.pset(2, "wait", "--patience=100ms").returncode == 7
+    assert "no new run has come" in job.pset(2, "launch", "--patience=100ms", "true").stderr
+    (job.dir(1) / "_pset.lock").write_text("")  # as a full disk leaves it
+    assert job.pset(1, "wait", "--patience=100ms").returncode == 1
+    job.env["PSET_JOB"] = "ebb"
+    job.start(1)
+    [shelf] = (job.dir(1) / "earlier").iterdir()
+    assert run_pset("wait", "--dir", shelf, "--patience=1h", env=job.env).returncode == 7
+
+
+def test_wait_outlasts_a_late_daemon_in_a_copied_folder(make_cluster):
+    job = begin(make_cluster(), 1)
+    end(job)
+    moved = Job(job.cluster, [1], prefix="moved", PSET_JOB="tide")
+    copy_folder(job.dir(1), moved.dir(1))
+    wait = moved.start_pset(1, "wait")
+    assert "waiting" in wait.stderr.readline()
+    assert_still_waits(wait)
+
+
 def test_pset_down_stops_no_other_run_than_its_id_names(make_cluster):
     cluster = make_cluster().up(1)
     down = run_pset("down", "--dir", cluster.dir, env=os.environ | {"PSET_JOB_ID": "1234"})

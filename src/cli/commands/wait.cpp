@@ -121,8 +121,7 @@ class ClusterWatch {
 
   // As await_successor() does for a daemon's directory.
   void await_next_run(Duration patience) {
-    // No run starts on the shelf, and the next to be put there is not the one that was asked for.
-    if (patience == Duration::zero() || is_shelved_cluster(dir_)) return;
+    if (patience == Duration::zero()) return;
     const std::optional<JobIdentity> first = run_in(dir_);
     if (!look().end) return;
     announce_wait_for_successor(dir_, patience);
@@ -420,8 +419,13 @@ int wait(const Context& context, const WaitOptions& options) {
   if (id != JobId()) {
     claim_run(id);
     await_run(context.dir, id, for_the_start);
-  } else if (!in_rank) {
-    cluster ? nodes.await_next_run(for_the_start) : await_successor(context.dir, for_the_start);
+  } else if (!in_rank && !is_shelved(context.dir)) {
+    try {
+      cluster ? nodes.await_next_run(for_the_start) : await_successor(context.dir, for_the_start);
+    } catch (const Failure& failure) {
+      // A folder may be copied to run the next job in, too. So it is meant only if none has come.
+      if (failure.status() != PSET_CONFLICT || !is_copied_folder(context.dir)) throw;
+    }
   }
   NodeWatch node(context.dir, options.patience, id);
   const Time start = current_time();
