@@ -62,6 +62,19 @@ def test_a_watch_ends_when_the_daemons_that_it_needs_have_gone(make_cluster, gon
     assert "daemon" in watch.communicate(timeout=PATIENCE_S)[1] and watch.returncode == 1
 
 
+def test_a_watch_beside_a_frozen_daemon_lasts_as_long_as_the_others(make_cluster):
+    job = by_hand.Job(make_cluster(), [1, 2, 3]).begin()
+    assert job.pset(1, "publish", "create", "ice", "none").returncode == 0
+    watch = job.cluster.start([BIN / "pset", "watch", "--dir", job.dir(3), "--patience=1s"],
+                              env=job.env, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert watch.stdout.readline()
+    job.daemons[3].send_signal(signal.SIGSTOP)
+    with pytest.raises(subprocess.TimeoutExpired):
+        watch.wait(3)
+    job.kill(1, 2)
+    assert "may have ended" in watch.communicate(timeout=PATIENCE_S)[1] and watch.returncode == 1
+
+
 def test_a_waits_timeout_holds_while_it_waits_for_its_run(job):
     done = job.pset(1, "wait", "--id=1234", "--patience=1h", "--timeout=100ms")
     assert done.returncode == 1 and "and not job" in done.stderr

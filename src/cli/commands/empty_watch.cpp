@@ -20,7 +20,9 @@ EmptyWatch::EmptyWatch(std::filesystem::path dir, Duration patience, Duration st
 
 bool EmptyWatch::finds_no_majority(const admin::Status& status) {
   if (!survey_) {
-    const auto listing = admin::call(dir_, admin::GetStatus{.roster = true}, kQuickAnswer);
+    const Result<admin::Status> listing =
+        status.roster.empty() ? admin::call(dir_, admin::GetStatus{.roster = true}, kQuickAnswer)
+                              : status;
     if (!listing) return false;
     survey_.emplace(listing->host.address, hosts_in(*listing));
   }

@@ -34,7 +34,7 @@ class EmptyWatch {
   EmptyWatch(std::filesystem::path dir, Duration patience, Duration step);
 
   // For a daemon that does not know its job, or is out of touch before it has caught up. It does
-  // not wait for other nodes.
+  // not wait for other nodes. For a paused daemon, give its last status that had the roster.
   [[nodiscard]] Verdict look(const admin::Status& status);
 
  private:

@@ -1,5 +1,6 @@
 // pset ls, pset watch
 #include <map>
+#include <memory>
 #include <thread>
 
 #include "cli/commands.hpp"
@@ -99,25 +100,43 @@ class Patience {
  public:
   static constexpr std::chrono::milliseconds kStep{500};
 
-  Patience(const Daemon& daemon, Duration limit)
-      : dir_(daemon.dir), limit_(limit), others_(dir_, {}, kStep) {}
+  // The daemon's status must have the roster.
+  Patience(const Daemon& daemon, Duration limit) : dir_(daemon.dir), limit_(limit) {
+    follow(daemon.status);
+  }
+
+  // As of the last look.
+  [[nodiscard]] bool is_daemon_paused() const { return paused_; }
 
   // Call it about once in each kStep without news. A longer pause counts against nobody.
   void look() {
     const Result<admin::Status> status = admin::call(dir_, admin::GetStatus{}, kQuickAnswer);
     std::optional<Error> lost;
-    if (!status && !has_daemon(dir_)) lost = status.error();
-    if (status && !status->in_touch) lost = others_.look(*status).lost;
+    paused_ = !status && has_daemon(dir_);
+    if (status &&
+        (status->roster_size != listing_.roster_size || status->seats != listing_.seats)) {
+      if (const auto listing = admin::call(dir_, admin::GetStatus{.roster = true}, kQuickAnswer))
+        follow(*listing);
+    }
+    if (!status) lost = paused_ ? others_->look(listing_).lost : status.error();
+    if (status && !status->in_touch) lost = others_->look(*status).lost;
     const Time now = current_time();
-    const Duration step = std::min<Duration>(now - std::exchange(looked_, now), kStep);
+    const Duration step = std::min<Duration>(now - std::exchange(looked_, now), kStep + kQuickAnswer);
     lost_for_ = lost ? lost_for_ + step : Duration();
     if (lost && lost_for_ >= limit_) throw Failure(*lost);
   }
 
  private:
+  void follow(const admin::Status& listing) {
+    listing_ = listing;
+    others_ = std::make_unique<EmptyWatch>(dir_, Duration(), kStep);
+  }
+
   std::filesystem::path dir_;
   Duration limit_;
-  EmptyWatch others_;
+  admin::Status listing_;  // kept, since a paused daemon can't name the others
+  std::unique_ptr<EmptyWatch> others_;
+  bool paused_ = false;
   Time looked_ = current_time();
   Duration lost_for_{};
 };
@@ -126,7 +145,9 @@ class Patience {
 int32_t await_final_status(Observer& observer, Patience& patience, const std::filesystem::path& dir,
                            JobId job) {
   for (;; std::this_thread::sleep_for(kQuickAnswer)) {
-    const Result<Daemon> daemon = find_daemon(dir);
+    // To wait for a paused daemon would count as this command's own pause.
+    const Result<Daemon> daemon =
+        patience.is_daemon_paused() ? fail(PSET_TIMED_OUT, "it is paused") : find_daemon(dir);
     const bool same = daemon && daemon->status.job == job;
     if (same && daemon->status.ended) return daemon->status.ended->status;
     if (const std::optional<int32_t> status = observer.final_status()) return *status;
@@ -147,7 +168,7 @@ int watch(const Context& context, const WatchOptions& options) {
     context.out.say({{"ended", status}}, fmt::format("the job has ended with status {}", status));
     return kExitOk;
   };
-  const Daemon daemon = find_job(context.dir);
+  const Daemon daemon = find_job(context.dir, {.roster = true});
   if (daemon.status.ended) return say_ended(daemon.status.ended->status);
   Observer observer(daemon);
   Changes changes(options.names);
