@@ -434,6 +434,18 @@ def test_hung_output_of_the_mpi_library_counts_only_if_lost(make_cluster, preloa
     assert nodes.status_of(2) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
+                   reason="a silent launcher counts as writing for ever")
+def test_a_job_ends_though_a_launcher_freezes_after_its_output_hung(make_cluster, preload):
+    nodes = hang_output(make_cluster, preload, 10, """ln -s $$ pid$PSET_RESTARTS$PSET_WORLD_RANK
+                        until [ -e back ]; do sleep 0.05; done""")
+    nodes.expect((nodes.folder / "pid10").is_symlink)
+    nodes.expect(lambda: has_exited(int(os.readlink(nodes.folder / "pid00"))))
+    nodes.launchers[1].send_signal(signal.SIGSTOP)
+    (nodes.folder / "back").touch()
+    assert nodes.job.start_pset(2, "wait", "--id", nodes.job.id).wait(20) == 74
+
+
 def test_hung_output_counts_as_lost_once_its_node_is_a_member_again(make_cluster, preload):
     nodes = hang_output(make_cluster, preload, 10, """ln -s $$ pid$PSET_RESTARTS$PSET_WORLD_RANK
                         until [ -e back ]; do sleep 0.05; done""")

@@ -9,7 +9,8 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, PATIENCE_S, eventually, is_idle, run_pset, stat_fields
+from harness import BIN, PATIENCE_S, eventually, has_exited, is_idle, run_pset, stat_fields
+from launched_nodes import Nodes
 from zombies import slow_to_go
 
 PMI_INIT = "echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -r _ <&$PMI_FD"
@@ -241,6 +242,27 @@ def test_mpichs_mend_is_loaded_from_a_folder_with_a_space(make_cluster, probe):
                            cluster.layout(), "sh", "-c", "grep preload.so /proc/self/maps", probe],
                           stdin=subprocess.DEVNULL, capture_output=True, timeout=PATIENCE_S)
     assert (done.returncode, done.stderr) == (0, b"")
+
+
+@pytest.mark.parametrize("how", ["same", pytest.param("back", marks=pytest.mark.xfail(
+    strict=True, reason="equal lists can have different digests", match="assert 0 == 7"))])
+def test_a_set_that_is_changed_and_changed_back_does_not_run_the_program_again(make_cluster, how):
+    nodes = Nodes(make_cluster(), 3).begin("--process-timeout=60s").launch_all("sh", "-c", """
+        [ $PSET_RESTARTS = 0 ] || exit 0
+        ln -s $$ pid$PSET_WORLD_RANK; until [ -e go ]; do sleep 0.05; done
+        [ $PSET_WORLD_RANK = 0 ] || exit 7; exec sleep 600""")
+    nodes.expect(lambda: len(list(nodes.folder.glob("pid?"))) == 2)
+    nodes.await_spares(1)
+    first = int(os.readlink(nodes.folder / "pid0"))
+    with slow_to_go(first):  # which keeps its launcher from the meeting
+        (nodes.folder / "go").touch()
+        nodes.expect(lambda: has_exited(first))
+        if how == "back":
+            nodes.pset("publish", "add", "coupled", "spare")
+            nodes.pset("publish", "remove", "coupled", "coupled/2")
+        if how == "same":
+            nodes.pset("publish", "replace", "coupled", 0, "coupled/0")
+    assert nodes.status_of(2) == 7, nodes.pset("log", "--all")
 
 
 def test_a_publish_of_the_same_members_is_not_the_programs_failure(start_world, shell_rank):
