@@ -121,7 +121,8 @@ class Patience {
     if (!status) lost = paused_ ? others_->look(listing_).lost : status.error();
     if (status && !status->in_touch) lost = others_->look(*status).lost;
     const Time now = current_time();
-    const Duration step = std::min<Duration>(now - std::exchange(looked_, now), kStep + kQuickAnswer);
+    const Duration step =
+        std::min<Duration>(now - std::exchange(looked_, now), kStep + kQuickAnswer);
     lost_for_ = lost ? lost_for_ + step : Duration();
     if (lost && lost_for_ >= limit_) throw Failure(*lost);
   }
