@@ -256,7 +256,7 @@ def test_a_set_that_is_changed_and_changed_back_does_not_run_the_program_again(m
     first = int(os.readlink(nodes.folder / "pid0"))
     with slow_to_go(first):  # which keeps its launcher from the meeting
         (nodes.folder / "go").touch()
-        nodes.expect(lambda: has_exited(first))
+        nodes.expect(lambda: has_exited(first) and "renewed" in nodes.pset("log"))
         if how == "back":
             nodes.pset("publish", "add", "coupled", "spare")
             nodes.pset("publish", "remove", "coupled", "coupled/2")
