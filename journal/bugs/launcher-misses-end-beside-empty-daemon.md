@@ -5,5 +5,8 @@
   for `--patience`, said that it couldn't tell the status, and exited with 1.
 - **Cause.** Peers give such a daemon the job's status, but no log. It passed that on to its
   processes and to `pset wait`, and hung up on its supervisors as on another run's.
-- **Fix.** None yet.
-- **Test.** `test_a_launcher_learns_the_status_from_a_daemon_that_is_back_empty`.
+- **Fix.** The daemon gives the status to a supervisor that names that job's id, before it hangs up.
+  The supervisor takes it as it takes an end note.
+- **Test.** `test_a_launcher_learns_the_status_from_a_daemon_that_is_back_empty`, seen to fail
+  without the fix.
+- **Cost.** None. A daemon that is back after all its peers have gone still has no status to tell.

@@ -42,6 +42,7 @@ void SupervisorServer::note_attach(ProcessId process, pid_t pid) {
 }
 
 bool SupervisorServer::step(Time now, const Effects& effects) {
+  if (effects.ended_job) ended_job_ = effects.ended_job;
   const bool retrying = now >= retry_at_;
   if (retrying) retry_at_ = kNever;
   if (std::exchange(has_callers_, false) || retrying) accept(now);
@@ -94,8 +95,14 @@ void SupervisorServer::accept(Time now) {
 bool SupervisorServer::receive(Connection& connection) {
   if (const std::optional<std::string> bytes = connection.channel.receive()) {
     Result<Report> report = decode<Report>(*bytes);
+    if (!report) return false;
     // An earlier run's supervisor must not fail this one. Ours calls again once the log is back.
-    if (!report || (report->job != JobId() && report->job != node_.job())) return false;
+    if (report->job != JobId() && report->job != node_.job()) {
+      // The log of a concluded job never comes back, so its status is all that we can tell.
+      if (ended_job_ && ended_job_->job == report->job)
+        std::ignore = connection.channel.send(Notice{.concluded = End{ended_job_->status}});
+      return false;
+    }
     has_heard_ = true;
     if (!connection.report) missing_.note_arrival(connection.charge.supervisor, report->memo);
     connection.charge.stake = report->stake;

@@ -73,6 +73,7 @@ class SupervisorServer {
   bool has_callers_ = false;
   std::list<Connection> connections_;
   std::optional<End> loss_;
+  std::optional<EndedJob> ended_job_;     // as in Effects
   std::optional<Submission> submission_;  // until its outcome is applied
   std::string announced_;                 // the part of the last notices that they all shared
   bool has_death_ = false;                // of a supervisor, which the log has yet to hear of

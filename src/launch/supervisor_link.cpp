@@ -88,6 +88,11 @@ void SupervisorLink::receive(supervision::Channel& channel) {
   if (!bytes) return;
   Result<supervision::Notice> notice = decode<supervision::Notice>(*bytes);
   if (!notice) return;
+  // A daemon without the job's log knows only the status, as an end note does.
+  if (notice->concluded && notice->job == JobId()) {
+    notice_.concluded = std::move(notice->concluded);
+    return;
+  }
   notice_ = *std::move(notice);
   // A daemon that hears no majority may have copied an earlier run's log.
   if (notice_.in_touch) report_.job = notice_.job;

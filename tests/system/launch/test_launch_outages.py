@@ -227,8 +227,6 @@ def test_launchers_outwait_a_pause_of_all_daemons(make_cluster):
     assert "leaves the job" not in nodes.output(), f"it left: {nodes.output()}"
 
 
-@pytest.mark.xfail(reason="a daemon without a log tells its supervisors no status",
-                   match="can't tell its status")
 def test_a_launcher_learns_the_status_from_a_daemon_that_is_back_empty(make_cluster):
     nodes = Nodes(make_cluster(), 3).begin().launch_all(
         "--patience=5s", "sh", "-c", "echo began; until [ -e stop ]; do sleep 0.05; done")
