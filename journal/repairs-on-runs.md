@@ -42,7 +42,7 @@ A polynomial hash in `RunTree` would have kept the digest a function of the list
 so that readers don't compare two kinds. But no reader works a digest out: `pset_set_stamp` mixes it with the version, and the history asks
 only whether it differs from the last version's. So a version's digest is now a hash of the one before and of the splices. It stays when
 the list does, across an upgrade too, and no format changed. The price is that equal lists reached by different ways have different digests.
-The launcher compares two worlds' digests, so a set that is changed and changed back between two meetings now counts as changed, and its world restarts.
+The launcher compared two worlds' digests, and [must hash their lists itself](bugs/set-changed-back-hides-a-failure.md).
 
 ## What is left
 

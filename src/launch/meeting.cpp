@@ -84,7 +84,7 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
   World world{.set = {plan.set, Version(pset_set_version(meeting.set))},
               .stamp = pset_set_stamp(meeting.set),
               .restarts = pset_set_meetings(meeting.set) - 1,
-              .shape = meeting.set->set->digest,
+              .shape = digest_of(meeting.set->set->members.slots()),
               .nodes = NodeMap(nodes),
               .long_pmi_lines = plan.long_pmi_lines,
               .view = *meeting.view->view,

@@ -37,8 +37,7 @@ struct World {
   uint64_t stamp = 0;
   uint64_t restarts = 0;  // how many worlds came before
   std::optional<int64_t> checkpoint;
-  // A digest of the list's changes. Equal shapes mean that no slot was lost, added or moved, even
-  // for a moment.
+  // A digest of the list alone. The set's own also depends on how the list came about.
   uint64_t shape = 0;
   NodeMap nodes;
   std::vector<LocalRank> local;  // in rank order

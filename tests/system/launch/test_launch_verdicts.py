@@ -244,8 +244,7 @@ def test_mpichs_mend_is_loaded_from_a_folder_with_a_space(make_cluster, probe):
     assert (done.returncode, done.stderr) == (0, b"")
 
 
-@pytest.mark.parametrize("how", ["same", pytest.param("back", marks=pytest.mark.xfail(
-    strict=True, reason="equal lists can have different digests", match="assert 0 == 7"))])
+@pytest.mark.parametrize("how", ["same", "back"])
 def test_a_set_that_is_changed_and_changed_back_does_not_run_the_program_again(make_cluster, how):
     nodes = Nodes(make_cluster(), 3).begin("--process-timeout=60s").launch_all("sh", "-c", """
         [ $PSET_RESTARTS = 0 ] || exit 0
