@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/duration.hpp"
-#include "base/files.hpp"
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
 #include "cli/output.hpp"
@@ -54,14 +53,6 @@ bool is_shelved(const fs::path& dir) {
           std::ranges::none_of(daemon_directories(folder), has_had_daemon));
 }
 
-// An empty lock file proves nothing: a full disk leaves one, and so did earlier releases.
-bool is_copied_folder(const fs::path& dir) {
-  return std::ranges::all_of(daemon_directories(dir), [](const fs::path& node) {
-    return !read_text_file(node / kLockName).value_or("").empty() && is_a_copy(node) &&
-           !has_daemon(node);
-  });
-}
-
 JobId run_id_in(const fs::path& dir) {
   for (const fs::path& node : daemon_directories(dir)) {
     const auto status = admin::call(node, admin::GetStatus{}, kQuickAnswer);
@@ -76,7 +67,7 @@ JobId run_id_in(const fs::path& dir) {
 
 void require_meant_run(const fs::path& dir) {
   const JobId meant = JobClaim::from_environment().run;
-  if (meant == JobId() || is_shelved(dir) || is_copied_folder(dir) ||
+  if (meant == JobId() || is_shelved(dir) ||
       std::ranges::none_of(daemon_directories(dir), has_had_daemon)) {
     return;
   }

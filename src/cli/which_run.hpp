@@ -16,14 +16,12 @@ namespace pset::cli {
 // A log or a local cluster that its successor has set aside. No run starts there.
 [[nodiscard]] bool is_shelved(const std::filesystem::path& dir);
 
-// A copy of a daemon's or a local cluster's whole directory, in which no daemon has run yet.
-[[nodiscard]] bool is_copied_folder(const std::filesystem::path& dir);
-
 // Of the run in a daemon's or a local cluster's directory; 0 if none shows.
 [[nodiscard]] JobId run_id_in(const std::filesystem::path& dir);
 
 // Fails if $PSET_JOB_ID names another run than the one that has the directory. No run takes over a
-// copy of a log, or one that has been set aside, so whoever names those means them.
+// copy of a log, or one that has been set aside, so whoever names those means them. The next run
+// may start in a copy of a whole directory, so that counts as the original does.
 void require_meant_run(const std::filesystem::path& dir);
 
 // For a command that was given the id. It fails if another run is still there after `patience`.

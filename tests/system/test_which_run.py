@@ -185,20 +185,43 @@ def copy_folder(source, target):
     shutil.copytree(source, target, symlinks=True, ignore=shutil.ignore_patterns("*.sock"))
 
 
+@pytest.mark.xfail(reason="the run that the id names may be about to start there",
+                   match="and not job 0000000000001234")
 def test_a_copied_folder_is_read_whatever_run_the_id_names(make_cluster):
     job = begin(make_cluster(), 1)
     end(job)
     copy_folder(job.dir(1), job.dir(2))
     job.env["PSET_JOB_ID"] = "1234"
-    assert job.id in job.pset(2, "log").stdout
+    done = job.pset(2, "log")
+    assert job.id in done.stdout, done.stderr
 
 
-def test_wait_needs_no_id_for_a_copied_folder_or_a_shelf(make_cluster):
+@pytest.mark.xfail(reason="the next run may be about to start there", match="no new run has come")
+def test_wait_needs_no_id_for_a_copied_folder(make_cluster):
     job = begin(make_cluster(), 1)
     end(job, 7)
     copy_folder(job.dir(1), job.dir(2))
-    assert job.pset(2, "wait", "--patience=100ms").returncode == 7
-    assert "no new run has come" in job.pset(2, "launch", "--patience=100ms", "true").stderr
+    done = job.pset(2, "wait", "--patience=100ms")
+    assert done.returncode == 7, done.stderr
+
+
+def test_a_run_that_is_late_in_a_copied_folder_does_not_get_the_copied_status(make_cluster):
+    job = begin(make_cluster(), 1)
+    end(job)
+    copy_folder(job.dir(1), job.dir(2))
+    for command in ["wait"], ["launch", "true"]:
+        done = job.pset(2, command[0], "--patience=100ms", *command[1:])
+        assert done.returncode == 1 and "no new run has come" in done.stderr
+    for flag in f"--id={job.id}", "--patience=0":
+        assert job.pset(2, "wait", flag).returncode == 0
+    job.env["PSET_JOB_ID"] = "1234"
+    done = job.pset(2, "report", "-o", job.cluster.folder / "page")
+    assert done.returncode == 1 and "and not job 0000000000001234" in done.stderr
+
+
+def test_wait_needs_no_id_for_a_shelf(make_cluster):
+    job = begin(make_cluster(), 1)
+    end(job, 7)
     (job.dir(1) / "_pset.lock").write_text("")  # as a full disk leaves it
     assert job.pset(1, "wait", "--patience=100ms").returncode == 1
     job.env["PSET_JOB"] = "ebb"

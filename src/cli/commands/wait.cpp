@@ -420,12 +420,7 @@ int wait(const Context& context, const WaitOptions& options) {
     claim_run(id);
     await_run(context.dir, id, for_the_start);
   } else if (!in_rank && !is_shelved(context.dir)) {
-    try {
-      cluster ? nodes.await_next_run(for_the_start) : await_successor(context.dir, for_the_start);
-    } catch (const Failure& failure) {
-      // A folder may be copied to run the next job in, too. So it is meant only if none has come.
-      if (failure.status() != PSET_CONFLICT || !is_copied_folder(context.dir)) throw;
-    }
+    cluster ? nodes.await_next_run(for_the_start) : await_successor(context.dir, for_the_start);
   }
   NodeWatch node(context.dir, options.patience, id);
   const Time start = current_time();
