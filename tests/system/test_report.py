@@ -8,6 +8,7 @@ import sys
 import time
 
 import pytest
+from by_hand import Job
 from harness import BIN, ROOT, eventually, run_pset
 from test_cli_operations import crash, has_met
 from test_cli_truth import report
@@ -187,3 +188,27 @@ def test_a_launched_jobs_log_of_format_5_tells_the_same_story(tmp_path):
     told = run_pset("log", "--dir", tmp_path).stdout
     assert "the world of ocean@1 ended: rank 1 (on node 1) was killed by SIGSEGV" in told
     assert "the job ended with status 0: every rank has exited" in told
+
+
+def test_the_page_takes_the_place_of_none_of_the_jobs_files(job):
+    node = job.node(0)
+    (job.folder / "link").symlink_to(job.node(1) / "log")
+    os.link(job.node(2) / "log", job.folder / "twin")
+    (job.folder / "saved").mkdir()
+    shutil.copy(node / "log", job.folder / "saved")
+    for file in (node / "log", node / "archive", node / "_pset.lock", node / "_pset.ended",
+                 job.dir / "key", job.dir / "hosts", job.folder / "link", job.folder / "twin",
+                 job.folder / "saved" / "log"):
+        done = job.pset("report", "--output", file)
+        assert done.returncode == 2 and "choose another --output" in done.stderr, file
+        assert not file.exists() or b"<html" not in file.read_bytes()
+    for file in node / "page", job.folder / "log":
+        file.write_text("the user's")
+        assert job.pset("report", "--output", file).returncode == 0 and "<html" in file.read_text()
+
+
+def test_the_page_does_not_take_the_place_of_the_key(make_cluster):
+    job = Job(make_cluster(), [1]).begin()
+    key = job.cluster.folder / "key"
+    secret = key.read_bytes()
+    assert job.pset(1, "report", "--output", key).returncode == 2 and key.read_bytes() == secret

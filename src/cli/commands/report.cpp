@@ -3,6 +3,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/history/page.hpp"
+#include "cli/run/job_files.hpp"
 #include "cli/which_run.hpp"
 #include "cli/words.hpp"
 
@@ -72,6 +73,8 @@ Json summarize(const Chronicle& story, const std::string& file) {
 
 int report(const Context& context, const std::string& file) {
   require_meant_run(context.dir);
+  if (is_a_jobs_file(file, context.dir))
+    throw Failure(PSET_BAD_ARGUMENT, "{} is a job's own file; choose another --output", file);
   const Chronicle story = read_chronicle(context.dir);
   const std::string html = render_page(story);
   std::ofstream page(file);

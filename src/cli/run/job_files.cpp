@@ -7,6 +7,7 @@
 
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
+#include "local/job_note.hpp"
 #include "storage/data_directory.hpp"
 #include "storage/stored_log.hpp"
 
@@ -16,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kFirstFormatWithPrefixedNames = 6;
+constexpr std::string_view kDraftsName = "_pset.drafts";
 constexpr std::string_view kUnprefixedLockName = "lock";
 
 // No link is followed, since it may lead to the user's files.
@@ -50,8 +52,16 @@ bool is_daemons_file(const fs::path& path) {
   const std::string name = path.filename();
   if (std::regex_match(name, kScratchLinks)) return fs::is_symlink(path);
   if (!std::regex_match(name, kUnprefixed)) return std::regex_match(name, kNames);
-  if (path.parent_path().filename() == "_pset.drafts") return true;
+  if (path.parent_path().filename() == kDraftsName) return true;
   return has_unprefixed_names(path.parent_path());
+}
+
+bool has_reserved_name(const fs::path& file) {
+  const fs::path folder = file.parent_path();
+  if (id_of(folder / kLockName) || read_log_header(folder) || folder.filename() == kDraftsName)
+    return is_daemons_file(file);
+  return (is_clusters_file(file) || file.filename() == kClusterLockName) &&
+         daemon_directories(folder)[0] != folder;
 }
 
 struct Survey {
@@ -99,6 +109,20 @@ std::vector<fs::path> job_files(const fs::path& state) {
     if (is_clusters_file(path) || is_daemons_folder(path)) found.push_back(path);
   }
   return found;
+}
+
+bool is_a_jobs_file(const fs::path& path, const fs::path& dir) {
+  std::error_code ignored;  // whoever opens it reports a path that can't be followed
+  const fs::path named = fs::absolute(path, ignored);
+  // Some of a daemon's files are links themselves.
+  if (has_reserved_name(named) || has_reserved_name(fs::weakly_canonical(named, ignored)))
+    return true;
+  const std::optional<FileId> file = id_of(path);
+  return file && std::ranges::any_of(daemon_directories(dir), [&](const fs::path& node) {
+           return file == id_of(node / log_format::kFileName) ||
+                  file == id_of(node / log_format::kArchiveName) ||
+                  file == id_of(read_job_note(node).value_or(JobNote()).key_file);
+         });
 }
 
 void require_only_a_job_in(const fs::path& shelf) {

@@ -9,6 +9,11 @@ namespace pset::cli {
 // The entries of a state directory that belong to its job, and move with it.
 [[nodiscard]] std::vector<std::filesystem::path> job_files(const std::filesystem::path& state);
 
+// Whether a write to `path` would spoil a file of the job in `dir`, or of any daemon, local cluster
+// or copy of a log. The file need not exist yet.
+[[nodiscard]] bool is_a_jobs_file(const std::filesystem::path& path,
+                                  const std::filesystem::path& dir);
+
 // `shelf` is a folder to which those have been moved, and need not exist.
 // Fails if there is anything in it, at any depth, that pset has not made.
 void require_only_a_job_in(const std::filesystem::path& shelf);
