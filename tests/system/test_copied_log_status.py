@@ -3,12 +3,13 @@
 import os
 import re
 import shutil
+import signal
 import tempfile
 from pathlib import Path
 
 import by_hand
 import pytest
-from harness import Cluster, eventually, run_pset
+from harness import Cluster, eventually, is_running, run_pset
 from task_job import LAYOUT
 
 
@@ -69,3 +70,18 @@ def test_a_copy_of_a_dead_nodes_log_does_not_pass_for_the_whole_history(make_clu
     assert job.pset(4, "get", "late@1").returncode == 1
     for command in ["log"], ["diff", "early@1", "early@1"]:
         assert "has no end" in job.pset(4, *command).stderr
+
+
+@pytest.mark.parametrize("whole_folders", [False, True])
+def test_a_local_cluster_without_its_longer_logs_does_not_pass_for_whole(job, whole_folders):
+    job.json("publish", "create", "early", "none")
+    eventually(lambda: "early" in run_pset("log", "--dir", job.node(2)).stdout)
+    os.kill(pid := job.daemon_pid(2), signal.SIGTERM)  # its log then has no entry in doubt
+    eventually(lambda: not is_running(pid))
+    job.json("publish", "create", "late", "none")
+    for node in 0, 1:
+        job.kill_daemon(node)
+        shutil.rmtree(job.node(node)) if whole_folders else (job.node(node) / "log").unlink()
+    report = job.pset("report", "-o", job.folder / "page")
+    assert report.returncode == 1 and "no verdict" in report.stdout
+    assert job.pset("get", "late@1").returncode == 1

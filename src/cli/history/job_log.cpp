@@ -102,11 +102,12 @@ void JobLog::read_alone(const fs::path& dir) {
     gap_ = "this node's daemon does not answer, so its log can't tell what has become of the job";
   } else if (std::ranges::any_of(nodes, is_a_copy)) {
     gap_ = "this copy of the log has no end, so it can't tell what has become of the job";
+  } else {
+    // Logs that went further may be lost or damaged, or be of nodes that were added elsewhere.
+    gap_ = "its daemons were stopped in mid-work, so no log can tell what has become of the job";
   }
-  if (const uint64_t more = log_->state().last.value - last_.value; more != 0) {
-    gap_ += fmt::format("{}the last {} of its entries may be committed, and can't be shown",
-                        gap_.empty() ? "its daemons were stopped in mid-work; " : "; ", more);
-  }
+  if (const uint64_t more = log_->state().last.value - last_.value; more != 0)
+    gap_ += fmt::format("; the last {} of its entries may be committed, and can't be shown", more);
 }
 
 void JobLog::lack(std::string why) {
