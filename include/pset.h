@@ -81,8 +81,8 @@ typedef struct pset_options {
   { NULL, -1, -1, NULL, PSET_ROLE_LAYOUT, 0 }
 
 /* Names the processes that can stand in for each other, such as the ranks of one mpirun: a spare
- * only takes a place of its own family. It holds for this OS process's later attaches; NULL or ""
- * is the family of all who name none. */
+ * only takes a place of its own family, or of one that has died out. It holds for this OS process's
+ * later attaches; NULL or "" is the family of all who name none. */
 void pset_use_family(const char* family);
 
 /* Joins the job, waiting for the daemon and the job to start. NULL options are the defaults. */

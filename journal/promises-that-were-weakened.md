@@ -1,6 +1,6 @@
 # The manual's contradictions, and what 0.5.0 weakened
 
-A review by a model compared the manual with itself, the brief and release 0.4.0. This is how each point was settled.
+A review by a model compared the manual with itself, the user's requirements and release 0.4.0. This is how each point was settled.
 
 | Point | Outcome |
 | --- | --- |

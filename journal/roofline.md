@@ -56,6 +56,6 @@ counts 640 times, and then twice over.
 - **The first floor was no floor.** It synced on its loop, and a relay waited for all of its children's disks. One machine with a slow disk
   took it from 20 to 31 ms, and pset, at 22, beat it. It now syncs on a thread unless the disk is in memory, and relays report at five in eight.
 - **Fewer steps are not always less work.** With an OS process for each rank, the first alarm made a repair slower: 184 ms against 172, where
-  the commit before this round's took 151 to 155. The entry waited about 55 ms for the arrivals, and the slowest machine needed 110 to 160. So
+  the earlier commit took 151 to 155. The entry waited about 55 ms for the arrivals, and the slowest machine needed 110 to 160. So
   every repair paid for the alarm and then for the old steps too.
 - **The harness was in the figures.** Agents forked from a heap full of parsed JSON spent a fifth of their CPU in page faults and `malloc`.

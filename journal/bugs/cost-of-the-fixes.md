@@ -43,7 +43,7 @@ The medians of a crash and of 'latest' are 2 and 3 ms longer, and their ranges o
 
 ## At the end
 
-The same, and two of the brief's scenarios after each run. 2d1fe0e and f3a00c9 took turns. The host was busy in the first two turns, more so for f3a00c9.
+The same, and two of the required scenarios after each run. 2d1fe0e and f3a00c9 took turns. The host was busy in the first two turns, more so for f3a00c9.
 
 | Case | 2d1fe0e | f3a00c9 |
 | --- | --- | --- |

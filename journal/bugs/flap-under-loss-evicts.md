@@ -28,3 +28,4 @@ One of 3,000 hiccup seeds, 45220890, evicts before and after the fix. A restarte
 
 The simulator's draws have since changed, and that seed no longer plays the lost pulls. They are not fixed, and none of 15,000 such seeds plays them.
 Seed 45220380 now stands for this kind: flaps under packet loss, with a process timeout of 1 s.
+Both seeds pass since [a silent daemon gets at least 30 Beats](replies-lost-between-short-cuts.md).

@@ -5,3 +5,4 @@
 - **Fix.** It puts results at stake until they are written, so the job's status waits for its word.
 - **Cost.** If that launcher freezes meanwhile, the status waits too. With the MPI library the swap still gives 74.
 - **Test.** `test_a_swapped_nodes_hung_output_counts_only_if_lost`.
+- **Open.** `test_a_job_ends_though_a_launcher_freezes_after_its_output_hung` is expected to fail, and no fix was built. The daemon has no sign of a supervisor's life but its socket, and one that wakes can still write the output.

@@ -8,6 +8,7 @@ wait` for the same run. A name for each run, as every scheduler gives, removes i
 `test_wait_outlasts_a_daemon_that_is_late_for_a_second_run_under_the_same_name` is expected to fail.
 One fix was built and run: refuse an end that is older than the wait, unless `--patience` is 0. That test then passed, but
 `test_wait_keeps_the_end_that_it_has_seen_if_the_folder_is_removed` failed, as would every script whose job ends before its `pset wait` begins. It was taken out.
+[A later rule](../which-run.md) closed it, and that test passes.
 
 **A start waits for a disk that hangs in reads.** Processes reach a daemon only through a socket in its folder,
 and it may make that only once it has locked the folder and read whose log is there. A daemon that served from memory

@@ -13,3 +13,4 @@
   (`test_an_exit_before_mpi_has_started_ends_the_job_too`). A node all of whose ranks exit with 0 is missed: the whole table for every node would be too much at scale.
 - **Open** for a rank that freezes before `MPI_Init`. One that hangs on a file server looks just like one that loads slowly, and any limit would requeue sound jobs. No fix was tried.
   Nothing has been computed by then, so it costs only time. To attach before `MPI_Init` would not help: a frozen spare leaves no rank vacant, and no meeting limit begins until someone comes.
+- **Since.** The library [no longer runs under `mpirun`](../mpi-without-mpirun.md). What is called open here went with it, and so did its tests.

@@ -8,3 +8,4 @@
 - **Test.** `test_a_death_amid_a_write_to_shared_memory_leaves_the_receiver_able_to_rebuild`, expected to fail. It makes the first step of such a write by hand, and passes without that.
   Tests with many kills over shared memory can meet it by chance. They count as expected failures only if they then find a queue with a tail and no head, and no wrong result or crash.
   A victim's own queue does not count.
+- **Since.** [A node's ranks are replaced together](../mpi-without-mpirun.md), so no live rank has a dead one's shared memory. `test_a_death_amid_a_write_to_shared_memory_leaves_the_job_able_to_rebuild` passes.

@@ -18,3 +18,4 @@
 - **Failed attempt.** `mpirun --runtime-options error-nonzero-status=false` stops the double count: the wrapper's test passed, and `mpirun` did not hang. But it then tells nobody of such an exit.
   A healthy rank that sent to the dead one killed itself after 15 s, and `mpirun` never exited when all ranks failed after the end: three tests failed that pass without it.
   The library can't supply the event. pset's sets don't tell a death from a freeze, and `mpirun`'s table of a node's ranks takes a live rank there to ask.
+- **Since.** The library [no longer runs under `mpirun`](../mpi-without-mpirun.md). What is called open here went with it, and so did its tests.

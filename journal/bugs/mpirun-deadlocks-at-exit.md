@@ -10,3 +10,4 @@
 - **Open** for wrappers that exit with an error, since they turn a signal into a status again.
   `test_mpirun_exits_after_all_wrappers_have_exited_with_an_error` is expected to fail. It has the count fill three times in one turn of `mpirun`'s loop, which hangs it in many runs,
   and crashes it every time once freed memory is overwritten. The [attempt with `error-nonzero-status=false`](mpi-failed-exit-counts-twice.md) cures this too, and failed for other reasons.
+- **Since.** The library [no longer runs under `mpirun`](../mpi-without-mpirun.md). What is called open here went with it, and so did its tests.

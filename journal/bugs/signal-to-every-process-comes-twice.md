@@ -9,3 +9,4 @@
 - **Left.** A sender that takes over 0.1 s from the launcher to that shell still makes two. So does a warning while pset has stopped the ranks.
 - **Found in the fix** by a model tester: `pkill -P` of the launcher reached the shell and no rank, and the signal was lost. The shell is now as deep as the
   ranks, which takes three processes (`test_a_signal_to_the_launcher_and_its_children_is_passed_on`).
+- **Open** for the slow sender: `test_a_signal_that_comes_slowly_to_every_process_reaches_a_rank_once` is expected to fail. Until the others get the signal, that run looks like one in which only the launcher does.

@@ -258,7 +258,7 @@ def _finish(start: Callable[[], Request[T]]) -> T:
 
 
 def use_family(family: str) -> None:
-    """For later attaches: a spare only takes a place of its own family."""
+    """For later attaches: a spare only takes a place of its own family, or of a dead one."""
     _native.use_family(_native.text(family))
 
 

@@ -138,6 +138,21 @@ def test_a_signal_to_many_processes_reaches_a_rank_once(start_world, number, nam
     os.kill(rank, signal.SIGKILL)
 
 
+@pytest.mark.xfail(reason="a launcher can't know that its ranks are yet to get the signal",
+                   match="assert 2 == 1")
+def test_a_signal_that_comes_slowly_to_every_process_reaches_a_rank_once(start_world):
+    world = start_world(program=[sys.executable, "-uc", COUNTING_RANK],
+                        layout='[[set]]\nname = "all"\nranks = "0"\n')
+    world.ranks(size=1)
+    *others, launcher = family_of(world.launcher_pid(0))
+    os.kill(launcher, signal.SIGUSR1)
+    eventually(lambda: "SIGUSR1" in world.output.read_text())
+    send(others, signal.SIGUSR1)
+    os.kill(launcher, signal.SIGUSR2)
+    eventually(lambda: "SIGUSR2" in world.output.read_text())
+    assert world.output.read_text().count("SIGUSR1") == 1
+
+
 def test_a_signal_to_the_launcher_and_its_children_is_passed_on(start_world):
     world = start_world(program=[sys.executable, "-uc", COUNTING_RANK],
                         layout='[[set]]\nname = "all"\nranks = "0"\n')
