@@ -6,5 +6,5 @@
   A launcher in a world refuses, since its inventory is taken. A `Fetcher` asks outsiders again when one has gone, since that may have deposited after their answers.
 - **Cost.** Between worlds a node may hold 4 × slots × SIZE of the committed checkpoint, beside one that was never committed.
 - **Tests.** The last two of `test_launch_leaving.py`, and `Fetcher.FindsAPartThatALeaverDepositedWithASpareThatHadAnswered`.
-- **Left.** What does not fit that bound is lost. Without it, a large job whose nodes are signalled in turn would fill the last ones' memory.
-  A leaver that is out of touch makes no deposit, and only waits for a world to fetch.
+- **Left.** What does not fit that bound is lost. Without it, a large job whose nodes are signalled in turn would fill the last ones' memory. `test_leavers_hand_over_more_than_the_others_shares` is expected to fail.
+  No fix keeps both promises: five ranks' full files don't fit into the four shares of the one launcher that stays. [Other gaps](leavers-find-no-taker.md) are closed.

@@ -77,8 +77,17 @@ void add_directory(admin::Status& status, const Directory& directory) {
 
 std::vector<admin::Seat> list_seats(const Roster& roster, const Directory& directory) {
   std::vector<admin::Seat> seats;
+  std::map<Address, size_t> keeping;  // the last seat with a keeper, by its daemon's address
   for (NodeId node; node.value < roster.seats(); node = node.next()) {
-    const std::optional<Address> keeper = keeper_on(node, directory);
+    std::optional<Address> keeper = keeper_on(node, directory);
+    // A launcher outlives its node's seat, and declares itself only once.
+    const Address address = roster.host(node).address;
+    if (const auto earlier = keeping.find(address); earlier != keeping.end()) {
+      if (!keeper) keeper = seats[earlier->second].keeper;
+      seats[earlier->second].keeper.reset();
+      seats[earlier->second].launched = false;
+    }
+    if (keeper) keeping[address] = seats.size();
     seats.push_back({.host = roster.host(node),
                      .retired = !roster.voters().test(node),
                      .processes = directory.processes().live_count_on(node),

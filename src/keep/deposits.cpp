@@ -23,10 +23,11 @@ uint64_t bytes_in(const fs::path& folder) {
 }  // namespace
 
 Result<> deposit(const Identity& self, Address peer, const Store& store, const Part& part,
-                 int stop) {
+                 Version left, int stop) {
   const Store::Entry entry = store.find(part);
   if (!entry.checksum) return fail(PSET_NOT_FOUND, "there is no sound copy");
-  return call(self, peer, Deposit{part, entry.roles}, stop).and_then([&](Link link) {
+  const Deposit offered{part, entry.roles, store.committed(), left};
+  return call(self, peer, offered, stop).and_then([&](Link link) {
     return link.receive_as<Demand>().and_then([&](Demand demand) -> Result<> {
       if (demand.held) return {};
       if (!demand.wanted) return fail(PSET_CONFLICT, "it has a world, or no room");
@@ -35,42 +36,53 @@ Result<> deposit(const Identity& self, Address peer, const Store& store, const P
   });
 }
 
-void Deposits::set_open(bool is_open) {
+void Deposits::set_world(std::optional<Version> world) {
   const std::lock_guard lock(mutex_);
-  is_open_ = is_open;
+  world_ = world;
+}
+
+// A world lists the store once, at its start, and would never find a part that came later. Nor
+// would it free one. But its launcher may be the last to hear that it can't go on.
+bool Deposits::is_open_to(const Deposit& offered) {
+  const std::lock_guard lock(mutex_);
+  return !world_ || world_ <= offered.left;
 }
 
 void Deposits::serve(Link& link, const Deposit& offered) {
   const std::lock_guard turn(turn_);
   const Part& part = offered.part;
-  const bool held = store_.find(part).checksum.has_value();
-  const bool wanted = !held && discard(part) && make_room_for(part.id);
+  const Holdings holdings = store_.holdings();
+  const bool held = holdings.contains(part) && holdings.at(part);
+  const bool wanted = !held && is_open_to(offered) &&
+                      (!holdings.contains(part) || discard(part, offered)) &&
+                      make_room_for(offered);
   if (!link.send(encode(Demand{held, wanted})) || !wanted) return;
   const fs::path draft = store_.new_draft();
   const Result<> taken = receive_folder(link, draft).and_then([&](Checksum checksum) {
-    return install(draft, part, {checksum, offered.roles, {link.peer()}});
+    return install(draft, offered, {checksum, offered.roles, {link.peer()}});
   });
   remove_folder(draft);
   std::ignore = link.send(encode(Receipt{taken ? "" : taken.error().message}));
 }
 
 // A spare has no world that would free the deposits of earlier checkpoints.
-bool Deposits::make_room_for(CheckpointId id) {
-  store_.note_committed(id);
+bool Deposits::make_room_for(const Deposit& offered) {
+  const CheckpointId id = offered.part.id;
+  store_.note_committed(offered.committed);
   uint64_t bytes = limit_bytes_;
   for (const auto& [part, checksum] : store_.holdings()) {
-    if (part.id < id && !discard(part)) return false;
+    if (part.id < offered.committed && !discard(part, offered)) return false;
     if (part.id == id) bytes += bytes_in(store_.path_of(part));
   }
-  return id == store_.committed() && bytes <= kPartsPerSlot * slots_ * limit_bytes_;
+  return id >= store_.committed() && bytes <= kPartsPerSlot * slots_ * limit_bytes_;
 }
 
 // False if a world has the store.
-bool Deposits::discard(const Part& part) {
+bool Deposits::discard(const Part& part, const Deposit& offered) {
   const fs::path draft = store_.new_draft();
   {
     const std::lock_guard lock(mutex_);
-    if (!is_open_) return false;
+    if (!is_open_to(offered)) return false;
     store_.forget(part);
     std::ignore = ::rename(store_.path_of(part).c_str(), draft.c_str());
   }
@@ -78,9 +90,10 @@ bool Deposits::discard(const Part& part) {
   return true;
 }
 
-Result<> Deposits::install(const fs::path& draft, const Part& part, Store::Entry entry) {
+Result<> Deposits::install(const fs::path& draft, const Deposit& offered, Store::Entry entry) {
+  const Part& part = offered.part;
   const std::lock_guard lock(mutex_);
-  if (!is_open_) return fail(PSET_SUPERSEDED, "a world has begun");
+  if (!is_open_to(offered)) return fail(PSET_SUPERSEDED, "a world has begun");
   if (::rename(draft.c_str(), store_.path_of(part).c_str()) != 0) return fail_errno("keep a copy");
   store_.add(part, std::move(entry));
   return {};

@@ -6,9 +6,9 @@
 
 namespace pset::keep {
 
-// Succeeds if `peer` has the part afterwards. `stop` is as for a Link.
+// Succeeds if `peer` has the part afterwards. `left` is as in a Deposit, and `stop` as for a Link.
 [[nodiscard]] Result<> deposit(const Identity& self, Address peer, const Store& store,
-                               const Part& part, int stop);
+                               const Part& part, Version left, int stop);
 
 // The side that stays. Any thread may call any method.
 class Deposits {
@@ -17,22 +17,23 @@ class Deposits {
   Deposits(Store& store, uint32_t slots, uint64_t limit_bytes)
       : store_(store), slots_(slots), limit_bytes_(limit_bytes) {}
 
-  // A world lists the store once, at its start, and would never find a part that came later.
-  void set_open(bool is_open);
+  // The one that has the store, if any.
+  void set_world(std::optional<Version> world);
   void serve(Link& link, const Deposit& offered);
 
  private:
-  [[nodiscard]] bool make_room_for(CheckpointId id);
-  [[nodiscard]] bool discard(const Part& part);
-  [[nodiscard]] Result<> install(const std::filesystem::path& draft, const Part& part,
+  [[nodiscard]] bool is_open_to(const Deposit& offered);
+  [[nodiscard]] bool make_room_for(const Deposit& offered);
+  [[nodiscard]] bool discard(const Part& part, const Deposit& offered);
+  [[nodiscard]] Result<> install(const std::filesystem::path& draft, const Deposit& offered,
                                  Store::Entry entry);
 
   Store& store_;
   const uint32_t slots_;
   const uint64_t limit_bytes_;
-  std::mutex turn_;   // one deposit at a time, so that no two count on the same room
-  std::mutex mutex_;  // for the next, and the changes of the store that it allows
-  bool is_open_ = true;
+  std::mutex turn_;             // one deposit at a time, so that no two count on the same room
+  std::recursive_mutex mutex_;  // for the next, and the changes of the store that it allows
+  std::optional<Version> world_;
 };
 
 }  // namespace pset::keep

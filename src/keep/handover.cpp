@@ -1,11 +1,12 @@
 #include "keep/handover.hpp"
 
 #include "keep/deposits.hpp"
-#include "keep/transfer.hpp"
 #include "local/admin.hpp"
 
 namespace pset::keep {
 namespace {
+
+using Fate = MemoryCheckpoint::Fate;
 
 constexpr size_t kOthersAtOnce = 16;
 constexpr Duration kRosterInterval = std::chrono::seconds(5);
@@ -29,7 +30,7 @@ void Handover::note_roster(Time now, bool at_once) {
   });
 }
 
-bool Handover::is_awaited() {
+bool Handover::is_awaited(Version left) {
   const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
   threads_.reap();
   const std::lock_guard lock(mutex_);
@@ -42,34 +43,33 @@ bool Handover::is_awaited() {
     return seat.launched && seat.keeper && seat.keeper != settings_.identity.address &&
            (in_touch || !gone_.contains(*seat.keeper));
   };
-  const std::optional<MemoryCheckpoint>& last = status_->in_memory;
-  if (last) store_.note_committed(last->id);
-  const CheckpointId id = checkpoint_to_keep(in_touch);
-  const bool is_lost = last && last->id == id && last->fate == MemoryCheckpoint::Fate::kLost;
-  if (is_lost || status_->ended || status_->ending || threads_.stop_descriptor() < 0) return false;
+  if (status_->in_memory) store_.note_committed(status_->in_memory->id);
+  if (status_->ended || status_->ending || threads_.stop_descriptor() < 0) return false;
   // An old roster may lack a spare, which finds us through the log for as long as daemons run.
   if (std::ranges::none_of(roster, stays) && (in_touch || have_daemons_gone(*status_)))
     return false;
-  bool awaited = false;
-  for_each_number(store_.ranks_of(id), [&](uint32_t rank) {
-    if (safe_.contains({id, rank})) return;
-    awaited = true;
-    for (const Address peer : store_.find({id, rank}).peers) start_asking(peer, id);
-  });
-  // A spare may have had its copy from a third node, so the others are asked in turn.
-  for (size_t count = 0; awaited && count < kOthersAtOnce; ++count) {
-    const admin::Seat& seat = roster[next_seat_++ % roster.size()];
-    if (seat.keeper && stays(seat)) start_asking(*seat.keeper, id);
+  const CheckpointId committed = store_.committed();
+  const std::vector<Part> parts = unsafe_parts(committed);
+  // A commit on another thread may just have dropped the parts that we looked for.
+  if (parts.empty()) return store_.committed() > committed;
+  for (const Part& part : parts) {
+    for (const Address peer : store_.find(part).peers) start_asking(peer, parts);
   }
-  if (awaited && in_touch && !status_->world.current) {
+  // A spare may have had its copy from a third node, so the others are asked in turn.
+  for (size_t count = 0; count < kOthersAtOnce; ++count) {
+    const admin::Seat& seat = roster[next_seat_++ % roster.size()];
+    if (stays(seat)) start_asking(*seat.keeper, parts);
+  }
+  // Only a later world fetches. The log shows ours as current until its end can be committed.
+  left = std::max(left, parts.back().id.version);
+  if (!in_touch || !status_->world.current || status_->world.set.version <= left) {
     std::vector<Address> stayers;
     for (const admin::Seat& seat : roster) {
-      if (seat.keeper && stays(seat)) stayers.push_back(*seat.keeper);
+      if (stays(seat)) stayers.push_back(*seat.keeper);
     }
-    start_deposits(stayers, id);
+    start_deposits(std::move(stayers), parts, left);
   }
-  // A commit on another thread may just have dropped the parts that we looked for.
-  return awaited || store_.committed() > id;
+  return true;
 }
 
 bool Handover::have_daemons_gone(const admin::Status& status) {
@@ -84,34 +84,43 @@ bool Handover::have_daemons_gone(const admin::Status& status) {
   return daemons_->finds_no_majority();
 }
 
-// Out of touch, the first checkpoint that we hold may have been committed without our hearing.
-CheckpointId Handover::checkpoint_to_keep(bool in_touch) const {
-  const Holdings holdings = store_.holdings();
-  if (in_touch || holdings.empty()) return store_.committed();
-  return std::max(store_.committed(), holdings.begin()->first.id);
+// A commit that is under way, or that we have not heard of, would outdate the last one. Only the
+// end of its world rules that out.
+bool Handover::is_needed(CheckpointId id, CheckpointId committed) const {
+  const std::optional<MemoryCheckpoint>& last = status_->in_memory;
+  if (id <= committed)
+    return id == committed && !(last && last->id == id && last->fate == Fate::kLost);
+  const WorldState& world = status_->world;
+  return id.version >= std::max(world.set.version, started_) &&
+         (world.current || id.version > world.set.version);
 }
 
-Runs Handover::unsafe_ranks(CheckpointId id) const {
-  Runs ranks;
-  for_each_number(store_.ranks_of(id), [&](uint32_t rank) {
-    if (!safe_.contains({id, rank})) append(ranks, rank);
-  });
-  return ranks;
+std::vector<Part> Handover::unsafe_parts(CheckpointId committed) const {
+  std::vector<Part> parts;
+  for (const auto& [part, checksum] : store_.holdings()) {
+    if (checksum && !safe_.contains(part) && is_needed(part.id, committed)) parts.push_back(part);
+  }
+  return parts;
 }
 
 // The rank picks the first to be tried, so that two leavers give a part to the same launcher.
-void Handover::start_deposits(const std::vector<Address>& stayers, CheckpointId id) {
+void Handover::start_deposits(std::vector<Address> stayers, const std::vector<Part>& parts,
+                              Version left) {
   if (depositing_ > 0) return;
-  if (!deposits_due_) deposits_due_ = current_time() + kDepositPause;
-  if (current_time() < *deposits_due_) return;
+  const Time now = current_time();
+  if (!deposits_due_) deposits_due_ = now + kDepositPause;
+  if (now < *deposits_due_) return;
   deposits_due_.reset();
-  const std::vector<uint32_t> ranks = expand(unsafe_ranks(id));
+  // The log may not show yet who leaves. One that is silent would hold up the round for good.
+  std::erase_if(stayers, [&](Address peer) {
+    return gone_.contains(peer) || (asking_.contains(peer) && !heard_.contains(peer));
+  });
   const size_t tried = kOthersAtOnce * deposit_rounds_++;
   depositing_ = kStreams;
   for (size_t stream = 0; stream < kStreams; ++stream) {
     threads_.spawn([=, this] {
-      for (size_t at = stream; at < ranks.size(); at += kStreams)
-        deposit_with_one_of(stayers, ranks[at] + tried, {id, ranks[at]});
+      for (size_t at = stream; at < parts.size(); at += kStreams)
+        deposit_with_one_of(stayers, parts[at].rank + tried, parts[at], left);
       --depositing_;
     });
   }
@@ -119,27 +128,40 @@ void Handover::start_deposits(const std::vector<Address>& stayers, CheckpointId 
 
 // The part is safe only once that launcher has been asked, and is not leaving itself.
 void Handover::deposit_with_one_of(const std::vector<Address>& stayers, size_t first,
-                                   const Part& part) {
+                                   const Part& part, Version left) {
   for (size_t count = 0; count < std::min(stayers.size(), kOthersAtOnce); ++count) {
     const Address peer = stayers[(first + count) % stayers.size()];
-    if (deposit(settings_.identity, peer, store_, part, threads_.stop_descriptor()))
+    if (deposit(settings_.identity, peer, store_, part, left, threads_.stop_descriptor()))
       return store_.note_peer(part, peer);
   }
 }
 
 // A launcher says that it is leaving before it asks, so no two count on each other.
-void Handover::start_asking(Address peer, CheckpointId id) {
+void Handover::start_asking(Address peer, const std::vector<Part>& parts) {
   if (!asking_.insert(peer).second) return;
-  const List list{id, unsafe_ranks(id)};
+  std::map<CheckpointId, Runs> ranks;
+  for (const Part& part : parts) append(ranks[part.id], part.rank);
   threads_.spawn([=, this] {
-    const Result<Held> held = ask(settings_.identity, peer, list, threads_.stop_descriptor());
+    for (const auto& [id, verify] : ranks) {
+      const Result<Held> held =
+          ask(settings_.identity, peer, {id, verify}, threads_.stop_descriptor());
+      const std::lock_guard lock(mutex_);
+      note_answer(peer, id, held);
+    }
     const std::lock_guard lock(mutex_);
     asking_.erase(peer);
-    if (held ? held->leaving : is_refusal(held.error())) gone_.insert(peer);
-    if (held) store_.note_committed(held->committed);
-    if (held && !held->leaving)
-      for_each_number(held->ranks, [&](uint32_t rank) { safe_.insert({id, rank}); });
   });
+}
+
+void Handover::note_answer(Address peer, CheckpointId id, const Result<Held>& held) {
+  if (held ? held->leaving : is_refusal(held.error())) gone_.insert(peer);
+  if (!held) return;
+  heard_.insert(peer);
+  store_.note_committed(held->committed);
+  started_ = std::max(started_, held->started);
+  if (held->leaving) return;
+  gone_.erase(peer);
+  for_each_number(held->ranks, [&](uint32_t rank) { safe_.insert({id, rank}); });
 }
 
 }  // namespace pset::keep

@@ -208,6 +208,7 @@ void Runner::on(const Drop& drop) {
 }
 
 void Runner::on(const StartRanks& start) {
+  store_.note_started(set_.version);
   threads_.spawn([=, this] {
     Result<> made = make_homes(start.last);
     step([&] {
@@ -284,12 +285,13 @@ std::shared_future<void> Runner::move_into(const fs::path& folder) const {
 
 Result<> Runner::install(const fs::path& draft, const Put& put, Checksum checksum, Address from) {
   if (!machine_.wants(put.world, put.part)) return fail(PSET_SUPERSEDED, "it came too late");
-  if (store_.find(put.part).checksum == checksum) return {};
-  const fs::path folder = store_.path_of(put.part);
-  discard(folder);  // a damaged copy
-  if (::rename(draft.c_str(), folder.c_str()) != 0) return fail_errno("keep a copy");
-  store_.add(put.part, {checksum, put.roles, {from}});
-  machine_.received(put.part, checksum);
+  if (store_.find(put.part).checksum != checksum) {
+    const fs::path folder = store_.path_of(put.part);
+    discard(folder);  // a damaged copy
+    if (::rename(draft.c_str(), folder.c_str()) != 0) return fail_errno("keep a copy");
+    store_.add(put.part, {checksum, put.roles, {from}});
+  }
+  machine_.received(put.part, checksum);  // also of a deposit, which it does not know
   return {};
 }
 

@@ -59,8 +59,9 @@ void Server::serve(Link& link) {
       Overloaded{[&](const Get& get) { give(link, get.part); },
                  [&](const List& list) {
                    for_each_number(list.verify, [&](uint32_t rank) { verify({list.id, rank}); });
-                   std::ignore = link.send(
-                       encode(Held{store_.ranks_of(list.id), leaving_, store_.committed()}));
+                   const Version started = store_.started();  // first: it vouches for the commit
+                   std::ignore = link.send(encode(
+                       Held{store_.ranks_of(list.id), leaving_, store_.committed(), started}));
                  },
                  [&](const auto& /*other*/) { handler_(link, *request); }},
       *request);

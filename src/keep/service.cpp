@@ -45,7 +45,7 @@ Result<> Service::open() {
 
 Result<> Service::begin(const SetName& set, uint32_t size, Cast cast) {
   end();
-  deposits_->set_open(false);
+  deposits_->set_world(set.version);
   version_ = set.version;
   World world{
       .set = set, .size = size, .address = settings_.identity.address, .rack = settings_.rack};
@@ -65,7 +65,7 @@ std::shared_ptr<Runner> Service::present() const {
 
 void Service::end() {
   if (!runners_.empty()) runners_.back()->stop();
-  deposits_->set_open(true);
+  deposits_->set_world(std::nullopt);
 }
 
 void Service::gathered(const std::vector<std::string_view>& parts) {
@@ -110,7 +110,7 @@ std::optional<int64_t> Service::unsettled() const {
 bool Service::holds_last_copy() {
   if (server_) server_->note_leaving();
   if (runners_.empty() && store_->holdings().empty()) return false;
-  return handover_->is_awaited();
+  return handover_->is_awaited(version_);
 }
 
 }  // namespace pset::keep

@@ -36,6 +36,8 @@ class Store {
   void note_peer(const Part& part, Address peer);
   // An earlier one than committed() changes nothing.
   void note_committed(CheckpointId id);
+  // That world has restored its checkpoint, or does without.
+  void note_started(Version world) { started_ = world; }
 
   // An empty entry if there is no such part.
   [[nodiscard]] Entry find(const Part& part) const;
@@ -44,10 +46,12 @@ class Store {
   [[nodiscard]] Runs ranks_of(CheckpointId id) const;
   // The last that this launcher has heard of.
   [[nodiscard]] CheckpointId committed() const;
+  [[nodiscard]] Version started() const { return started_; }
 
  private:
   const std::filesystem::path root_;
   std::atomic<uint64_t> drafts_ = 0;
+  std::atomic<Version> started_;
   mutable std::mutex mutex_;
   std::map<Part, Entry> entries_;
   CheckpointId committed_;

@@ -31,11 +31,14 @@ struct List {
   PSET_FIELDS(id, verify)
 };
 
-// Of a committed part. The caller gets a Demand, and if the part is wanted goes on as for a Put.
+// Of a part that is committed, or may yet be. The caller gets a Demand, and if the part is wanted
+// goes on as for a Put.
 struct Deposit {
   Part part;
   std::vector<Role> roles;
-  PSET_FIELDS(part, roles)
+  CheckpointId committed;  // as in the caller's Store
+  Version left;            // no world up to this one can go on
+  PSET_FIELDS(part, roles, committed, left)
 };
 
 using Request = std::variant<Put, Get, Message, List, Deposit>;
@@ -56,7 +59,8 @@ struct Held {
   Runs ranks;
   bool leaving = false;    // the launcher is, and its copies will go with it
   CheckpointId committed;  // as in Store
-  PSET_FIELDS(ranks, leaving, committed)
+  Version started;         // the same
+  PSET_FIELDS(ranks, leaving, committed, started)
 };
 
 struct Receipt {

@@ -2,14 +2,16 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 
 import pytest
 from harness import BIN, ROOT, eventually, has_exited
-from launched_nodes import Nodes
+from launched_nodes import TWO_RANKS, Nodes
 
 TERMINATED = 128 + signal.SIGTERM
+FOUR_RANKS = '[[set]]\nname = "coupled"\nranks = "0-3"\n'
 
 # Rank 0 signals its own launcher a moment after rank 1 has gone, and then saves.
 SAVING_LATE = f"""
@@ -96,42 +98,122 @@ def test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoin
     assert "saved" in nodes.output().splitlines(), "nothing was saved"
 
 
-@pytest.mark.xfail(reason="only a daemon can tell a leaver who stays",
-                   match="AssertionError: the checkpoint is lost")
+def hasty(words):
+    return [word.replace("--grace=10m", "--grace=3s") for word in words]
+
+
+def check_the_next_world_has_a_checkpoint(nodes, ranks):
+    nodes.await_words(" finds", ranks)
+    for rank in range(ranks):
+        assert f"rank {rank} finds state {rank}" in nodes.output(), "the checkpoint is lost"
+
+
 def test_partners_that_leave_while_out_of_touch_hand_over_their_copies(make_cluster):
-    nodes = Nodes(make_cluster(), 5).begin(layout='[[set]]\nname = "coupled"\nranks = "0-3"\n')
-    hasty = [word.replace("--grace=10m", "--grace=2s") for word in KEEPING]
+    nodes = Nodes(make_cluster(), 5).begin(layout=FOUR_RANKS)
     for node in 1, 2, 3, 4:
-        nodes.launch(node, *hasty)
+        nodes.launch(node, *hasty(KEEPING))
     nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
     nodes.job.kill(1, 3)
     nodes.expect(lambda: nodes.job.status(5).get("processes") == 2)
     send_away(nodes, 1, 3)
     for node in 1, 3:
         nodes.job.start(node)
-        nodes.launch(node, *hasty)
-    nodes.await_words(" finds", 4)
-    assert "rank 0 finds state 0" in nodes.output(), "the checkpoint is lost"
+        nodes.launch(node, *hasty(KEEPING))
+    check_the_next_world_has_a_checkpoint(nodes, 4)
 
 
-@pytest.mark.xfail(reason="a leaver deposits nothing until the log shows its world's end",
-                   match="AssertionError: the checkpoint is lost")
-def test_partners_that_leave_while_most_disks_hang_hand_over_their_copies(make_cluster, preload):
-    nodes = Nodes(make_cluster(), 4)
+def test_partners_that_leave_beside_a_silent_launcher_hand_over_their_copies(make_cluster):
+    nodes = Nodes(make_cluster(), 4).begin("--process-timeout=10m", layout=FOUR_RANKS)
+    nodes.launch_all(*hasty(KEEPING))
+    nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
+    nodes.launchers[2].send_signal(signal.SIGSTOP)
+    try:
+        send_away(nodes, 1, 3)
+    finally:
+        nodes.launchers[2].send_signal(signal.SIGCONT)
+    for node in 1, 3:
+        nodes.launch(node, *hasty(KEEPING))
+    check_the_next_world_has_a_checkpoint(nodes, 4)
+
+
+def test_partners_that_leave_hand_over_their_copies_to_nodes_that_have_finished(make_cluster):
+    finishing = [word.replace("exec sleep", "case $PSET_WORLD_RANK in 1|3) exit; esac; exec sleep")
+                 for word in hasty(KEEPING)]
+    nodes = Nodes(make_cluster(), 4).begin(layout=FOUR_RANKS).launch_all(*finishing)
+    nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
+    send_away(nodes, 1, 3)
+    for node in 1, 3:
+        nodes.launch(node, *finishing)
+    check_the_next_world_has_a_checkpoint(nodes, 4)
+
+
+@pytest.mark.parametrize("commit", ["settled", "under-way"])
+@pytest.mark.parametrize("stayers", ["spares", "members"])
+def test_partners_that_leave_while_most_disks_hang_hand_over_their_copies(
+        make_cluster, preload, stayers, commit):
+    count, ranks, partners = (5, 2, (1, 2)) if stayers == "spares" else (4, 4, (1, 3))
+    nodes = Nodes(make_cluster(), count)
     plain = nodes.job.env
     nodes.job.env = plain | preload((ROOT / "tests/system/faulty_disk.c").read_text())
-    nodes.begin().job.env = plain
-    nodes.launch_all(*(word.replace("--grace=10m", "--grace=3s") for word in KEEPING))
+    nodes.begin(layout=TWO_RANKS if ranks == 2 else FOUR_RANKS).job.env = plain
+    command = [word.replace("exec sleep", f"""until [ -e go ]; do sleep 0.05; done
+        echo state $PSET_WORLD_RANK >$PSET_KEEP/next/state; {BIN}/pset keep 11; echo sealed
+        exec sleep""") for word in hasty(KEEPING)]
+    nodes.launch_all(*command)
     nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
-    nodes.await_spares(2)
-    for node in 1, 2:
+    nodes.await_spares(count - ranks)
+    for node in partners:
         nodes.job.await_latest(node)
     faults = [nodes.job.dir(node).with_suffix(".unsynced") for node in (1, 2, 3)]
     for fault in faults:
         fault.touch()
-    send_away(nodes, 1, 2)
+    if commit == "under-way":  # it takes effect when the disks are back, and outdates the first
+        (nodes.folder / "go").touch()
+        nodes.await_words("sealed", ranks)
+    send_away(nodes, *partners)
     for fault in faults:
         fault.unlink()
-    nodes.await_words(" finds", 2)
-    for rank in range(2):
-        assert f"rank {rank} finds state {rank}" in nodes.output(), "the checkpoint is lost"
+    for node in partners if stayers == "members" else ():
+        nodes.launch(node, *command)
+    check_the_next_world_has_a_checkpoint(nodes, ranks)
+
+
+def test_a_spare_whose_node_has_a_new_seat_takes_copies(make_cluster):
+    nodes = Nodes(make_cluster(), 4).begin()
+    for node in 1, 2, 3:
+        nodes.launch(node, *hasty(KEEPING))
+    nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
+    nodes.await_spares(1)
+    nodes.job.kill(3)
+    nodes.await_spares(0)
+    nodes.pset("retire", "--force", 2)
+    shutil.rmtree(nodes.job.dir(3))
+    nodes.job.start(3, "--reinstate")
+    nodes.await_spares(1)
+    send_away(nodes, 1, 2)
+    nodes.launch(1, *hasty(KEEPING))
+    check_the_next_world_has_a_checkpoint(nodes, 2)
+
+
+@pytest.mark.xfail(reason="a launcher's memory is bounded",
+                   match="AssertionError: the checkpoint is lost")
+def test_leavers_hand_over_more_than_the_others_shares(make_cluster):
+    full = [word.replace("=1M", "=8") for word in hasty(KEEPING)]
+    nodes = Nodes(make_cluster(), 5).begin(layout=FOUR_RANKS.replace("0-3", "0-4"))
+    nodes.launch_all(*full).expect(lambda: "committed checkpoint" in nodes.pset("log", "--all"))
+    send_away(nodes, 1, 2, 3, 4)
+    for node in 1, 2, 3, 4:
+        nodes.launch(node, *full)
+    check_the_next_world_has_a_checkpoint(nodes, 5)
+
+
+@pytest.mark.xfail(reason="files go only to a rank with its writer's place in every set",
+                   match="AssertionError: the checkpoint is lost")
+def test_a_side_set_that_shrinks_costs_no_checkpoint(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin(
+        layout=TWO_RANKS + '[[set]]\nname = "io"\nranks = "0-1"\non_failure = "shrink"\n')
+    nodes.launch_all("--set=coupled", *KEEPING)
+    nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
+    nodes.await_spares(1)
+    send_away(nodes, 2)
+    check_the_next_world_has_a_checkpoint(nodes, 2)

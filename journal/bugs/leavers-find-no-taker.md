@@ -1,0 +1,14 @@
+# Leavers found nobody to take their copies
+
+- **Found by** a model's review, and then staged in tests. A model tester showed the last case.
+- **Showed as** a world without the checkpoint in memory, after both launchers with a rank's copies had left while no world could start.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| The leavers were out of touch | They made no deposit | They go by their last roster. Each launcher says itself whether it stays |
+| A third launcher was silent | A deposit waited 10 s for it | One that has yet to answer a question is passed over |
+| The others' ranks had finished | Their world never ended, so they refused | [Only a later world refuses](leavers-under-hung-disks.md) |
+| The spare's node had come back under a new seat | Its launcher had declared itself for the old one | The roster gives a launcher to the last seat at its daemon's address |
+
+- **Cost.** A leaver that is out of touch may give a spare a copy which a new world would have fetched.
+- **Tests.** The `test_partners_that_leave_*` of `test_launch_leaving.py`, and `test_a_spare_whose_node_has_a_new_seat_takes_copies`.
