@@ -23,6 +23,7 @@ class Collective {
     if (current != nullptr) current->note(error);
     return error;
   }
+  MPI_Comm comm() const { return comm_; }
   int error() const { return error_; }
 
  private:

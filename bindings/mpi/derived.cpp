@@ -10,6 +10,7 @@
 #include "idup_tags.hpp"
 #include "internals.hpp"
 #include "open_mpi.hpp"
+#include "polling_for.hpp"
 
 namespace pset::mpi {
 namespace {
@@ -35,9 +36,18 @@ void free_idle(Generation& generation) {
   }
 }
 
+// Even one from a copy of MPI_COMM_SELF would wait for a creation that a fault has cut.
+void clear_way_for_own_creation(MPI_Comm parent) {
+  if (parent != MPI_COMM_SELF && !Generation::is_thread_creating() && is_alone_in(parent))
+    forget_failed_creations();
+}
+
 std::optional<int> take_step(MPI_Comm parent, MPI_Comm bridge, const Step& step) {
   const auto generation = origin(parent, bridge);
-  if (!generation) return step();
+  if (!generation) {
+    clear_way_for_own_creation(parent);
+    return step();
+  }
   free_idle(*generation);
   return generation->attempt(step);
 }
@@ -74,7 +84,10 @@ MPI_Request manual_request(int* code) {
 // core it would take otherwise.
 MPI_Request finish_aside(MPI_Comm made, MPI_Comm parent, MPI_Request begun) {
   const auto generation = owner_of(parent);
-  if (!generation) return begun;
+  if (!generation) {
+    clear_way_for_own_creation(parent);
+    return begun;
+  }
   ++references_to(parent);  // Open MPI takes none, and the program may free it
   free_idle(*generation);
   auto* const code = new int(MPI_SUCCESS);

@@ -96,6 +96,9 @@ struct RequestFields {
   using Free = int (*)(MPI_Request*);
   using Cancel = int (*)(MPI_Request, int);
   static constexpr int kMessage = 0;  // a `type`
+  static constexpr int kFile = 1;
+  static constexpr int kGeneralized = 2;
+  static constexpr int kWindow = 3;
   static constexpr int kCollective = 4;
   static constexpr int kNothingToDo = 6;
   static constexpr int kChain = 7;
@@ -117,6 +120,12 @@ struct RequestFields {
   MPI_Comm comm;
 
   bool is_complete() const { return completion == 1; }
+  bool is_open() const { return state != kInactive && !is_complete(); }
+  // Null for a kind of request that has none.
+  MPI_Comm comm_if_any() const {
+    const bool has_one = type == kMessage || type == kCollective || type == kPartitioned;
+    return has_one && state != kInactive ? comm : nullptr;
+  }
   // For one that is being started, and for which nobody waits yet.
   void end_with(int error) {
     status.MPI_ERROR = error;

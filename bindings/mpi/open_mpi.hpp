@@ -14,9 +14,6 @@ void tune_open_mpi();
 // After MPI_Init: from now on, each thread that waits in MPI calls `hook` again and again. The hook
 // returns 0.
 void call_while_waiting(int (*hook)());
-// Whether this thread is deriving a communicator from MPI_COMM_SELF, as MPI_File_open does for a
-// rank's own file. That polls, but waits for no other rank and is never revoked.
-bool is_creating_alone();
 
 // A thread that waits in MPI polls again and again, which takes in messages for all threads.
 using Poll = int (*)();

@@ -7,6 +7,7 @@
 
 #include "internals.hpp"
 #include "open_mpi.hpp"
+#include "polling_for.hpp"
 
 extern "C" {
 // Where all of Open MPI's bindings find the partitioned calls.
@@ -218,6 +219,7 @@ int mark_ready(size_t first, size_t last, MPI_Request request) {
 
 int look_for_arrival(size_t /*first*/, size_t /*last*/, int* flag, MPI_Request request) {
   const RequestFields& outer = fields_of(request);
+  const PollingFor polling({&request, 1});
   if (!outer.is_complete()) opal_progress();
   const bool is_complete = outer.is_complete();
   const int error = is_complete ? outer.status.MPI_ERROR : MPI_SUCCESS;

@@ -6,6 +6,7 @@
 
 #include "freed.hpp"
 #include "internals.hpp"
+#include "polling_for.hpp"
 
 namespace pset::mpi {
 namespace {
@@ -47,8 +48,22 @@ using namespace pset::mpi;
 #pragma GCC visibility push(default)
 extern "C" {
 
+int mca_pml_ob1_probe(int from, int tag, MPI_Comm comm, MPI_Status* status) {
+  static const auto probe = original(mca_pml_ob1_probe, __func__);
+  const PollingFor polling(comm);
+  return probe(from, tag, comm, status);
+}
+
+// It waits for nobody, and fails once its communicator is revoked.
+int mca_pml_ob1_iprobe(int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
+  static const auto probe = original(mca_pml_ob1_iprobe, __func__);
+  const PollingFor polling(MPI_COMM_SELF);
+  return probe(from, tag, comm, found, status);
+}
+
 int mca_pml_ob1_mprobe(int from, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status) {
   static const auto probe = original(mca_pml_ob1_mprobe, __func__);
+  const PollingFor polling(comm);
   const int error = probe(from, tag, comm, message, status);
   if (error == MPI_SUCCESS) note_probed(*message, comm);
   return error;
@@ -57,6 +72,7 @@ int mca_pml_ob1_mprobe(int from, int tag, MPI_Comm comm, MPI_Message* message, M
 int mca_pml_ob1_improbe(int from, int tag, MPI_Comm comm, int* found, MPI_Message* message,
                         MPI_Status* status) {
   static const auto probe = original(mca_pml_ob1_improbe, __func__);
+  const PollingFor polling(MPI_COMM_SELF);
   const int error = probe(from, tag, comm, found, message, status);
   if (error == MPI_SUCCESS && *found != 0) note_probed(*message, comm);
   return error;

@@ -10,13 +10,7 @@
 #include "collectives.hpp"
 #include "derived.hpp"
 #include "internals.hpp"
-
-extern "C" {
-int ompi_request_default_test_any(size_t count, MPI_Request* requests, int* index, int* is_done,
-                                  MPI_Status* status);
-int ompi_request_default_test_some(size_t count, MPI_Request* requests, int* done_count,
-                                   int* indexes, MPI_Status* statuses);
-}
+#include "polling_for.hpp"
 
 namespace pset::mpi {
 namespace {
@@ -24,13 +18,12 @@ namespace {
 // A look costs a call for each request.
 constexpr unsigned kPollsPerLook = 16;
 
-bool is_open(MPI_Request request) {
-  return fields_of(request).state != RequestFields::kInactive && !fields_of(request).is_complete();
-}
+bool is_open(MPI_Request request) { return fields_of(request).is_open(); }
 
 // Open MPI's own then has nothing left to wait for.
 int wait_for_one(MPI_Request* request, MPI_Status* status) {
   static const auto wait = original(ompi_request_default_wait, "ompi_request_default_wait");
+  const PollingFor polling({request, 1});
   for (unsigned polls = 0; is_open(*request); ++polls) {
     if (polls % kPollsPerLook == 0 && ompi_request_is_failed_fn(*request)) break;
     opal_progress();
@@ -38,20 +31,12 @@ int wait_for_one(MPI_Request* request, MPI_Status* status) {
   return wait(request, status);
 }
 
-// Null for a kind of request that has none.
-MPI_Comm comm_of(const RequestFields& fields) {
-  const bool has_one = fields.type == RequestFields::kMessage ||
-                       fields.type == RequestFields::kCollective ||
-                       fields.type == RequestFields::kPartitioned;
-  return has_one && fields.state != RequestFields::kInactive ? fields.comm : nullptr;
-}
-
 // Returns the communicator on which one has met a fault, if any. A receive from any source fails at
 // a death, and yet stays open until the revocation.
 MPI_Comm revoke_at_faults(std::span<MPI_Request> requests) {
   MPI_Comm struck = nullptr;
   for (MPI_Request request : requests) {
-    MPI_Comm comm = comm_of(fields_of(request));
+    MPI_Comm comm = fields_of(request).comm_if_any();
     if (comm == nullptr) continue;
     ompi_request_is_failed_fn(request);
     const int error = fields_of(request).status.MPI_ERROR;
@@ -67,6 +52,7 @@ MPI_Comm revoke_at_faults(std::span<MPI_Request> requests) {
 // The standard would let it return at the first failure. Few programs then wait for the rest, so it
 // waits for all that the fault will end. Another handle's may never end.
 void await_all(std::span<MPI_Request> requests) {
+  const PollingFor polling(requests);
   auto first_open = requests.begin();
   for (unsigned polls = 0;; ++polls) {
     first_open = std::find_if(first_open, requests.end(), is_open);
@@ -74,7 +60,7 @@ void await_all(std::span<MPI_Request> requests) {
     MPI_Comm struck = polls % kPollsPerLook == 0 ? revoke_at_faults(requests) : nullptr;
     const auto is_doomed = [&](MPI_Request request) {
       if (!is_open(request)) return false;
-      MPI_Comm comm = comm_of(fields_of(request));
+      MPI_Comm comm = fields_of(request).comm_if_any();
       if (comm == nullptr) return fields_of(request).type == RequestFields::kChain;
       return is_revoked(comm) || are_revoked_together(comm, struck);
     };
@@ -90,6 +76,33 @@ using namespace pset::mpi;
 
 #pragma GCC visibility push(default)
 extern "C" {
+
+int ompi_request_default_test(MPI_Request* request, int* is_done, MPI_Status* status) {
+  static const auto test = original(ompi_request_default_test, __func__);
+  const PollingFor polling({request, 1});
+  return test(request, is_done, status);
+}
+
+int ompi_request_default_test_any(size_t count, MPI_Request* requests, int* index, int* is_done,
+                                  MPI_Status* status) {
+  static const auto test = original(ompi_request_default_test_any, __func__);
+  const PollingFor polling({requests, count});
+  return test(count, requests, index, is_done, status);
+}
+
+int ompi_request_default_test_some(size_t count, MPI_Request* requests, int* done_count,
+                                   int* indexes, MPI_Status* statuses) {
+  static const auto test = original(ompi_request_default_test_some, __func__);
+  const PollingFor polling({requests, count});
+  return test(count, requests, done_count, indexes, statuses);
+}
+
+int ompi_request_default_test_all(size_t count, MPI_Request* requests, int* is_done,
+                                  MPI_Status* statuses) {
+  static const auto test = original(ompi_request_default_test_all, __func__);
+  const PollingFor polling({requests, count});
+  return test(count, requests, is_done, statuses);
+}
 
 int ompi_request_default_wait(MPI_Request* request, MPI_Status* status) {
   return Collective::noted(wait_for_one(request, status));
@@ -129,6 +142,7 @@ int PMPI_Request_get_status(MPI_Request request, int* is_done, MPI_Status* statu
   const bool is_active = request != nullptr && request != MPI_REQUEST_NULL &&
                          fields_of(request).state != RequestFields::kInactive;
   if (is_active) ompi_request_is_failed_fn(request);
+  const PollingFor polling({&request, 1});
   const int error = look(request, is_done, status);
   return error == MPI_SUCCESS && is_active && *is_done != 0 ? fields_of(request).status.MPI_ERROR
                                                             : error;

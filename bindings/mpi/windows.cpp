@@ -11,6 +11,7 @@
 #include "derived.hpp"
 #include "failures.hpp"
 #include "internals.hpp"
+#include "polling_for.hpp"
 
 extern "C" OpalClass mca_btl_base_am_rdma_module_t_class;
 
@@ -164,7 +165,10 @@ std::shared_ptr<Window> window_of(MPI_Win handle) {
 template <typename Call>
 int synchronize(MPI_Win handle, Call call) {
   const std::shared_ptr<Window> window = window_of(handle);
-  if (!window) return call();
+  if (!window) {
+    const PollingFor polling(handle);
+    return call();
+  }
   if (window->is_abandoned) return MPIX_ERR_PROC_FAILED;
   Window* const outer = std::exchange(awaited, window.get());
   int error = MPI_SUCCESS;
@@ -214,6 +218,7 @@ bool agree_to_free(Window& window) {
 
 int free_now(MPI_Win handle) {
   static const auto free = original(free_now, "ompi_win_free");
+  const PollingFor polling(handle);
   return free(handle);
 }
 
@@ -292,6 +297,7 @@ int ompi_osc_base_select(MPI_Win handle, void** base, size_t size, int unit, MPI
     being_made->generation = generation;
   }
   lacks_segment = false;
+  const PollingFor polling(comm);
   const int error = make(handle, base, size, unit, comm, flavor, model);
   if (const auto window = std::exchange(being_made, nullptr); window.use_count() > 1) {
     const std::scoped_lock lock(mutex);

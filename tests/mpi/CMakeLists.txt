@@ -17,7 +17,7 @@ add_library(stalled_replies MODULE stalled_replies.c)
 add_library(slow_close MODULE slow_close.c)
 
 foreach(program aborts corners derived diskless edges endings hangs kept leavers long-messages
-                partitions peers waits window-plays windows)
+                own-work partitions peers waits window-plays windows)
   string(REPLACE "-" "_" source ${program})
   add_executable(mpi-${program} ${source}.c)
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)

@@ -288,9 +288,16 @@ static void writes_behind_a_lock(void) {
 
 /* Rank 0 dies, and rank 2 waits for what no revocation ends. */
 static void stuck_beside_a_death(void) {
+  MPI_Comm pair = MPI_COMM_NULL;
+  MPI_Win window = MPI_WIN_NULL;
+  void* base = NULL;
+  MPI_Comm_split(comms[0], rank / 2, 0, &pair);
+  MPI_Win_allocate_shared(1, 1, MPI_INFO_NULL, pair, (void*)&base, &window);
+  if (rank == 3) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
   if (rank == 0) raise(SIGKILL);
   if (rank == 1) pause(); /* it goes with its node, so its rebuild would fail */
-  for (int found = rank != 2; !found;) MPI_Iprobe(0, 0, MPI_COMM_SELF, &found, MPI_STATUS_IGNORE);
+  if (rank == 2) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
   rebuild();
 }
 

@@ -91,28 +91,6 @@ static void work(pset_process* me, MPI_Comm all, char** words) {
   exit(pset_leave(me, PSET_FOREVER) != PSET_OK);
 }
 
-/* Two seconds of output to this rank's own file, with the handle still open. */
-static int leave_and_save(pset_process* me, const char* call) {
-  char name[24];
-  snprintf(name, sizeof name, "result.%d", rank);
-  if (pset_leave(me, PSET_FOREVER) != PSET_OK) return 1;
-  int error = MPI_SUCCESS;
-  for (int turn = 0; turn < 20; ++turn, usleep(100000)) {
-    MPI_File file = MPI_FILE_NULL;
-    MPI_Request request = MPI_REQUEST_NULL;
-    error |=
-        MPI_File_open(MPI_COMM_SELF, name, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
-    error |= strcmp(call, "write") == 0
-                 ? MPI_File_write(file, field, 1, MPI_BYTE, MPI_STATUS_IGNORE)
-                 : MPI_File_iwrite(file, field, 1, MPI_BYTE, &request);
-    for (int is_done = 0; request != MPI_REQUEST_NULL && error == MPI_SUCCESS;)
-      error = MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
-    error |= MPI_File_close(&file);
-  }
-  puts(error == MPI_SUCCESS ? "saved" : "WRONG");
-  return 0;
-}
-
 int main(int argc, char** argv) {
   pset_process* me = NULL;
   const char* whole = getenv("MEET_ON") ? getenv("MEET_ON") : "coupled";
@@ -134,7 +112,6 @@ int main(int argc, char** argv) {
     printf("in coupled@%d from %lld\n", (int)pset_set_version(met.set), (long long)met.value);
     work(me, all, argv);
     if (pset_meet(me, met.set, PSET_NO_VALUE, PSET_FOREVER, NULL) != PSET_OK) continue;
-    if (plays("leave_and_save")) return leave_and_save(me, argv[2]);
     if (plays("exit")) return (int)strtol(argv[2], NULL, 10);
     plays("leave_and_abort") ? pset_leave(me, PSET_FOREVER) : pset_end(me, 0, "", PSET_FOREVER);
     if (strstr(play, "_and_abort") && rank == 1) MPI_Abort(all, 42);

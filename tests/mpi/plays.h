@@ -1,4 +1,4 @@
-/* What edges.c and window_plays.c share. */
+/* What edges.c, own_work.c and window_plays.c share. */
 #pragma once
 
 #include <pset_mpi.h>

@@ -160,15 +160,6 @@ def test_no_successor_waits_for_the_lease_of_a_launcher_that_lives(play, fault):
     job.await_lines("^in coupled@[2-9]", 6)
 
 
-@pytest.mark.parametrize("call", ["write", pytest.param("iwrite", marks=pytest.mark.xfail(
-    strict=True, match="this rank was evicted, and MPI does not let go",
-    reason="the watcher takes a poll for a file's request for a revoked call"))])
-def test_ranks_that_have_left_may_write_their_own_files(play, call):
-    job = play("leave_and_save", call)
-    assert job.await_exit() == 0, job.story()
-    assert len(job.find("^saved$")) == 6
-
-
 def let_leave(job, *ranks):
     for rank in ranks:
         (job.folder / f"leave.{rank}").touch()
