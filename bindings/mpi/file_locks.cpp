@@ -97,13 +97,13 @@ ssize_t mca_fbtl_posix_ipreadv(OpenFile* file, MPI_Request request) {
   return end_unless_begun(static_cast<int>(begin(file, request)), *file, request);
 }
 
-// It takes a lock for each further batch of pieces, and calls the request done if that fails.
+// It calls the request done, and leaves its status alone, if it can't lock or begin a further batch
+// of pieces, or the rest of a piece.
 bool mca_fbtl_posix_progress(MPI_Request request) {
   static const auto move_on = original(mca_fbtl_posix_progress, __func__);
   gave_up = false;
-  const bool is_done = move_on(request);
-  if (gave_up) fields_of(request).status.MPI_ERROR = MPI_ERR_IO;
-  return is_done;
+  fields_of(request).status.MPI_ERROR = MPI_ERR_IO;  // until it has moved all
+  return move_on(request);
 }
 
 // These lock the file that holds the shared pointer.

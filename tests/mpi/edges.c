@@ -1,5 +1,9 @@
 /* For test_mpi_edges.py. Each play, which the argument names, ends with every rank saying "done".
  */
+#define _GNU_SOURCE
+#include <aio.h>
+#include <dlfcn.h>
+#include <errno.h>
 #include <pset_mpi.h>
 #include <pthread.h>
 #include <signal.h>
@@ -140,6 +144,46 @@ static void file_without_room(void) {
     expect(MPI_Wait(&request, MPI_STATUS_IGNORE), "a nonblocking write succeeded without room");
   }
   expect(!MPI_File_close(&file), "a close failed");
+}
+
+static int writes_until_refusal = -1;
+
+/* Stands in front of the C library's, which fails so if it lacks memory or threads. */
+int aio_write(struct aiocb* aiocbp) {
+  int (*begin)(struct aiocb*) = NULL;
+  *(void**)&begin = dlsym(RTLD_NEXT, "aio_write");
+  if (writes_until_refusal-- != 0) return begin(aiocbp);
+  errno = EAGAIN;
+  return -1;
+}
+
+/* The file has room for half of each write. Open MPI may then be refused its try at the rest. */
+static void own_file_in_want(int lacks_resources) {
+  signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &(struct rlimit){1002, RLIM_INFINITY});
+  MPI_File file = MPI_FILE_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Status status;
+  char name[16];
+  snprintf(name, sizeof name, "data.%d", rank);
+  MPI_File_open(MPI_COMM_SELF, name, MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+#define EXPECT_CUT(call)                                                       \
+  (MPI_File_set_view(file, 1000, MPI_BYTE, MPI_BYTE, "native", MPI_INFO_NULL), \
+   writes_until_refusal = lacks_resources ? 1 : -1, EXPECT_TO(1, call))
+  EXPECT_CUT(AND_WAIT(MPI_File_iwrite_all(file, &rank, 1, MPI_INT, &request)));
+  EXPECT_CUT(AND_WAIT(MPI_File_iwrite_at_all(file, 0, &rank, 1, MPI_INT, &request)));
+  EXPECT_CUT(AND_WAIT(MPI_File_iwrite(file, &rank, 1, MPI_INT, &request)));
+  EXPECT_CUT(AND_WAIT(MPI_File_iwrite_at(file, 0, &rank, 1, MPI_INT, &request)));
+  EXPECT_CUT(AND_WAIT(MPI_File_iwrite_shared(file, &rank, 1, MPI_INT, &request)));
+  EXPECT_CUT(MPI_File_write_shared(file, &rank, 1, MPI_INT, &status));
+  EXPECT_CUT(MPI_File_write_ordered(file, &rank, 1, MPI_INT, &status));
+  EXPECT_CUT(MPI_File_write_all(file, &rank, 1, MPI_INT, &status));
+  EXPECT_CUT(MPI_File_write_all_begin(file, &rank, 1, MPI_INT) ||
+             MPI_File_write_all_end(file, &rank, &status));
+  EXPECT_CUT(MPI_File_write_at_all_begin(file, 0, &rank, 1, MPI_INT) ||
+             MPI_File_write_at_all_end(file, &rank, &status));
+  EXPECT_CUT(MPI_File_write_ordered_begin(file, &rank, 1, MPI_INT) ||
+             MPI_File_write_ordered_end(file, &rank, &status));
 }
 
 /* A long has half its size in external32. The file has room for no more than that. */
@@ -310,6 +354,8 @@ static void perform(const char* play) {
   if (strcmp(play, "inter_idups") == 0) polls_beside_idups(comms[1], rank < 4 ? 2 : 4);
   if (strcmp(play, "file_with_hole") == 0) file_with_hole();
   if (strcmp(play, "file_without_room") == 0) file_without_room();
+  if (strcmp(play, "own_file_without_room") == 0) own_file_in_want(0);
+  if (strcmp(play, "own_file_without_resources") == 0) own_file_in_want(1);
   if (strcmp(play, "file_of_longs") == 0) file_of_longs();
   if (strcmp(play, "scratch_file") == 0) scratch_file();
   if (strcmp(play, "close") == 0) close_without_a_rank();

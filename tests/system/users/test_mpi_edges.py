@@ -55,6 +55,11 @@ def test_a_collective_write_fails_for_all_if_one_rank_has_no_room():
     play("file_without_room")
 
 
+@pytest.mark.parametrize("lack", ["room", "resources"])
+def test_no_write_to_a_ranks_own_file_succeeds_in_part(lack):
+    play(f"own_file_without_{lack}")
+
+
 def test_a_write_is_judged_by_its_size_in_the_files_representation():
     play("file_of_longs")
 
