@@ -1,6 +1,6 @@
 # Static, since the code belongs to the MPI library that it was built against.
 add_library(pset_mpi STATIC abort.cpp api.cpp blueprint.cpp buffered.cpp chains.cpp collectives.cpp
-                            connections.cpp creation.cpp deadlock_guard.cpp derived.cpp failures.cpp
+                            connections.cpp creation.cpp derived.cpp failures.cpp
                             file_locks.cpp files.cpp fortran_waits.cpp freed.cpp generation.cpp groups.cpp
                             idup_tags.cpp launcher.cpp links.cpp open_mpi.cpp partitioned.cpp
                             polling_for.cpp probed.cpp start.cpp transfers.cpp waits.cpp watcher.cpp

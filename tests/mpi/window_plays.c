@@ -4,6 +4,7 @@
 #include <pset_mpi.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
@@ -206,17 +207,24 @@ static void free_beside_a_second_handle(void) {
   expect(rank < TARGET || deleted, "the window was kept after its own rebuild");
 }
 
+/* As at a deadlock within Open MPI. */
 static int block_poll(void) {
   for (;;) pause();
   return 0;
 }
 
-/* As at a deadlock within Open MPI. */
-static void endless_poll(void) {
+/* As a debugger or a reduction of the program's may. */
+static int delay_poll(void) {
+  static atomic_flag has_slept = ATOMIC_FLAG_INIT;
+  if (!atomic_flag_test_and_set(&has_slept)) sleep(18);
+  return 0;
+}
+
+static void rebuild_with_hook(int (*hook)(void)) {
   int (*call_in_polls)(int (*)(void)) = NULL;
   *(void**)&call_in_polls = dlsym(RTLD_DEFAULT, "opal_progress_register");
   pset_meet(me, whole, 0, PSET_FOREVER, NULL);
-  if (rank == ORIGIN) call_in_polls(block_poll);
+  if (rank == ORIGIN) call_in_polls(hook);
   rebuild();
 }
 
@@ -252,7 +260,9 @@ static void perform(const char* play) {
     if (pset_set_version(whole) == 1) free_after_a_cut();
     MPI_Iprobe(0, 0, MPI_COMM_SELF, (int[]){0}, MPI_STATUS_IGNORE);
   }
-  if (strcmp(play, "endless_poll") == 0 && pset_set_version(whole) == 1) endless_poll();
+  if (strcmp(play, "endless_poll") == 0 && pset_set_version(whole) == 1)
+    rebuild_with_hook(block_poll);
+  if (strcmp(play, "slow_poll") == 0) rebuild_with_hook(delay_poll);
   if (strcmp(play, "second_handle") == 0) free_beside_a_second_handle();
   if (strcmp(play, "free") == 0) free_amid_a_transfer();
   if (strncmp(play, "death_in_", 9) == 0 && pset_set_version(whole) == 1)

@@ -9,7 +9,7 @@ import signal
 import sys
 
 import pytest
-from harness import BIN, ROOT
+from harness import BIN, ROOT, eventually
 
 sys.path.append(str(ROOT / "tests/mpi"))
 import mpi_job  # noqa: E402
@@ -190,9 +190,18 @@ def test_a_freed_window_outlasts_the_rebuild_of_another_handle():
     play_on_window("second_handle", slots=1)
 
 
+def test_a_rank_whose_poll_is_held_up_in_a_rebuild_keeps_its_place():
+    play_on_window("slow_poll", slots=1)
+
+
+@pytest.mark.xfail(reason="it looks like a poll that a debugger holds up",
+                   match="Error: all wait for the rank that is stuck")
 def test_a_rank_whose_poll_never_returns_in_a_rebuild_makes_way():
     with mpi_job.MpiJob() as job:
         job.callback(lambda: print(*job.lines, sep="\n"))
         job.start([BIN / "mpi-window-plays", "endless_poll"], 6, mpi_job.SMALL_LAYOUT, slots=1)
+        eventually(lambda: "lacks 1 rank" in job.pset("status").stdout)
+        job.pset("wait", "--timeout", "20s")
+        assert job.find("makes way"), "all wait for the rank that is stuck"
         job.await_lines("^done", 6, unless="WRONG|Signal:")
         assert len(job.find("makes way")) == 1
