@@ -10,7 +10,7 @@ from pathlib import Path
 import by_hand
 import pytest
 from harness import Cluster, eventually, is_running, run_pset
-from task_job import LAYOUT
+from task_job import LAYOUT, only_tasks, start_fixture  # noqa: F401
 
 
 @pytest.mark.parametrize("copied", ["log", "node", "cluster"])
@@ -49,6 +49,18 @@ def test_a_whole_copy_of_an_unfinished_log_from_memory_is_sound(tmp_path):
     unfinished = ("pset: this copy of the log has no end, so it can't tell what has become of the "
                   r"job(; the last \d+ of its entries may be committed, and can't be shown)?\n")
     assert log.returncode == 0 and re.fullmatch(unfinished, log.stderr)
+
+
+@only_tasks
+def test_a_copy_tells_of_an_end_whose_commit_it_has_not_recorded(start, tmp_path):
+    job = start()
+    copies = [tmp_path / f"copy{node}" for node in range(3)]
+    for node, copy in enumerate(copies):
+        copy.mkdir(0o700)
+        shutil.copy(job.cluster.node(node) / "log", copy)
+    logs = [run_pset("log", "--all", "--dir", copy) for copy in copies]
+    assert sum("the job was ended" in log.stdout or "one of them ends the job" in log.stderr
+               for log in logs) >= 2
 
 
 def test_a_copy_of_a_dead_nodes_log_does_not_pass_for_the_whole_history(make_cluster):

@@ -35,6 +35,18 @@ std::vector<fs::path> likeliest_logs(const fs::path& dir) {
   return dirs;
 }
 
+// The record of a commit lags, so processes may have heard of an end that lies beyond it.
+bool may_have_been_ended(StoredLog& log) {
+  const auto ends = [](const Change& change) {
+    return conclusion_in(change) || (change.status && change.status->provisional);
+  };
+  for (auto next = log.recall(log.state().commit); next; next = log.recall(next->index)) {
+    const Result<Batch> batch = decode<Batch>(next->entry->batch);
+    if (batch && std::ranges::any_of(batch->changes, ends)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 JobLog::JobLog(const fs::path& dir) {
@@ -108,6 +120,7 @@ void JobLog::read_alone(const fs::path& dir) {
   }
   if (const uint64_t more = log_->state().last.value - last_.value; more != 0)
     gap_ += fmt::format("; the last {} of its entries may be committed, and can't be shown", more);
+  if (may_have_been_ended(*log_)) gap_ += "; one of them ends the job";
 }
 
 void JobLog::lack(std::string why) {
