@@ -61,17 +61,20 @@ daemon() {
   [[ $SLURMD_NODENAME != "$home" ]] || touch "$shared/first-daemon-gone" || true
   if ! is_keeper; then
     if stands_in && save; then choose || true; fi
+    clean_up
     return
   fi
   kill -KILL $! 2>/dev/null || true
   if save; then choose || true; fi
   trap - TERM
   while watch; do sleep 10; done # the script may be lost, and then nothing else would end this job
+  clean_up # Slurm's SIGKILL may be due, and it spares no epilog that has begun before
 }
 
-watch() { # stands in for a script that has lost its node or its daemon; fails once the job is over
+watch() { # stands in for a script that has lost its node or its daemon; fails once the job is over here
   local nodes
-  look || return
+  look && ! is_lost "$SLURMD_NODENAME" || return
+  retire_departed
   if is_lost "$home"; then
     stand_in
   elif [[ -e $shared/first-daemon-gone && ! ${adding-} ]]; then
@@ -100,7 +103,9 @@ stand_in() {
     [[ $end ]] || ((status == 1)) || status=75
   fi
   ((status)) || [[ ${adding-} || ! -e $shared/ran-on ]] || echo "$end" >"$shared/succeeded"
-  while [[ $end ]] && is_in_grace; do sleep 1; done # results may be on their way
+  if [[ $end ]] || was_ended; then
+    while is_in_grace; do sleep 1; done # results may be on their way
+  fi
   give_back
 }
 
@@ -110,10 +115,11 @@ follow() { # until the end or a stall, and retires the nodes that Slurm takes aw
     ! is_lost "$home" || touch "$shared"/{first-node-lost,ran-on} || true
     gone=$([[ $nodes ]] && cut -d ' ' -f 1 "$shared/hosts" | grep -vxF "$nodes") || true
     [[ $gone == "$retired" ]] || ! retire "$gone" || retired=$gone
+    retire_departed
     if [[ ! $judge${adding-} ]] && have_exited; then end_by_exits & judge=$!; fi
     sleep 10
   done &
-  await_end --stall "${PSET_STALL:-10m}"
+  await_end_or_stall
   kill -KILL $! 2>/dev/null || true
 }
 
@@ -122,8 +128,26 @@ give_back() { # the nodes. Only a script can give Slurm a status, so a success i
   ! look || scancel "$job" || true
 }
 
+give_up() { # a run whose steps are being killed on all nodes. This node's log may lack its end
+  local deadline=$((SECONDS + 2))
+  [[ $SLURMD_NODENAME != "$home" || ! -e $shared/first-daemon-gone ]] || deadline=$((SECONDS + 30))
+  until others_have_saved || ((SECONDS > deadline)); do sleep 0.1; done
+  end_in "$shared" || end_in "$PSET_DIR" || status=75
+  ((status)) || [[ ${adding-} ]] || echo "$end" >"$shared/succeeded"
+  give_back
+}
+
+others_have_saved() {
+  for node in $keepers; do [[ $node == "$SLURMD_NODENAME" || -e $shared/saved.$node/log ]] || return; done
+}
+
+await_shutdown() { # of this node. That signals every process; scancel --full, only the script's group
+  { (trap - TERM && exec setsid tail --pid $$ -f /dev/null); } 2>/dev/null && return 1
+  (($? == 128 + 15)) && look
+}
+
 requeue() { # Slurm would revive even a job that is being cancelled
-  look || [[ $(squeue --noheader --jobs "$job" --format %r) == TimeLimit* ]] || return
+  look || is_ending_for TimeLimit || was_set_down || return
   scontrol requeue "$job"
 }
 
@@ -135,6 +159,10 @@ look() { # sets `nodes` to those that Slurm has left to this job, if it answers;
   nodes=$(scontrol show hostnames "$(awk '{ print $3 }' <<<"$now" | paste -sd ,)") || true
 }
 
+was_set_down() { # the first node, alive. Slurm then kills the script, and fails the job for that
+  is_ending_for JobLaunchFailure && [[ $(scontrol show node "$home") == *" State=DOWN"* ]]
+}
+
 end_with_first_job() { # added nodes may be a majority, and go on with a job that Slurm has stopped
   local own=$job job restarts
   read -r job restarts _ <"$first/jobs" || return
@@ -143,11 +171,9 @@ end_with_first_job() { # added nodes may be a majority, and go on with a job tha
 }
 
 cancel_added_jobs() { # those of that earlier run, whose ranks must not work beside this run's
-  local job restarts folder name queue
+  local job restarts folder
   while read -r job restarts folder; do
-    name=${folder##*/pset-}
-    until queue=$(squeue --noheader --all --user "$EUID" --Format 'JobID: ,RestartCnt: ') &&
-      ! grep -q "^${name%.*} $restarts\b" <<<"$queue"; do
+    until has_gone "$folder"; do
       ! look || scancel "$job" || true
       sleep 2
     done
@@ -176,14 +202,33 @@ retire() { # these lines' nodes, but none that a job which was added later has b
   [[ ! $ours ]] || pset retire --force "$ours"
 }
 
-retire_added() { retire "$(served_by "$shared")"; }
+retire_added() { retire "$(served_by "$shared")" && touch "$shared/retired"; }
+
+retire_departed() { # the nodes of added jobs that went without doing so, as when their only node failed
+  local job restarts shared
+  while read -r job restarts shared; do
+    [[ ${adding-} || -e $shared/retired ]] || ! has_gone "$shared" || retire_added &>/dev/null || true
+  done < <(tail --lines +2 "$first/jobs")
+}
+
+has_gone() { # whether Slurm answers, and no longer has the run with this folder
+  local name=${1##*/pset-} queue
+  queue=$(squeue --noheader --all --user "$EUID" --Format 'JobID: ,RestartCnt: ,State: ') &&
+    ! grep -qE "^${name%.*} (${name#*.}|[0-9]+ COMPLETING)\b" <<<"$queue"
+}
 
 served_by() ( # not a node that an earlier job still has, where this one's daemon never got the port
   cd "$1" && grep -ls 'listening on' psetd-*.log | sed 's/^psetd-//; s/\.log$//'
 )
 
 epilog() { # after the daemon, however that ends
-  is_ours || return 0
+  clean_up
+  # The first node's own daemon is killed first, and the job may yet end on the others.
+  if is_keeper && [[ ! ${adding-} && $SLURMD_NODENAME != "$home" ]] && was_set_down; then give_up; fi
+}
+
+clean_up() {
+  is_ours 2>/dev/null || return 0
   readlink -z "$PSET_DIR"/launch-* | xargs -0 rm -rf || true
   if ! is_keeper || save; then rm -rf "$PSET_DIR"; fi
   choose || true
@@ -228,25 +273,46 @@ end_in() { # whether the job has ended; sets `end` to the line that says so, and
   [[ $end ]]
 }
 
+was_ended() { # whether any log at hand has an end, even a provisional one
+  local folder
+  for folder in "$PSET_DIR" "$shared"/saved.*; do
+    pset log --dir "$folder" --all --json 2>&1 || true
+  done | grep -qE '"kind":"end"|"why":"the job was ended,|^pset: .*; one of them ends the job'
+}
+
 await_end() { # as end_in; the arguments are for pset wait
   local given_up
   if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
   end=$(pset wait "$@") && status=0 || status=$?
-  if [[ ! $end && ! -S $PSET_DIR/admin.sock ]] && ((status == 1)); then # this node may be cut off
-    until squeue --jobs "$job" &>/dev/null; do sleep 5; done
-    end=$(pset wait "$@") && status=0 || status=$?
+  if [[ ! $end && ! -S $PSET_DIR/admin.sock ]] && ((status == 1)); then
+    await_slurm
+    if [[ -d $PSET_DIR ]]; then end=$(pset wait "$@") && status=0 || status=$?; fi
   fi
   given_up=$status
   [[ $end ]] || end_in "$first" || status=$given_up # this node may have missed the end
 }
 
+await_end_or_stall() {
+  while await_end --stall "${PSET_STALL:-10m}" && [[ ! $end ]] && ((status == 75)) && regains_quorum; do :; done
+}
+
+regains_quorum() { # then the stall was this node's own, and the job may have gone on
+  lacks_quorum || return
+  await_slurm
+  for _ in {1..15}; do sleep 1 && lacks_quorum || return 0; done
+  return 1
+}
+
+await_slurm() { until squeue --jobs "$job" &>/dev/null; do sleep 5; done; } # this node may be cut off
+lacks_quorum() { pset status --json 2>/dev/null | grep -q '"state":"no quorum"'; }
 ignore_signals() { trap '' TERM HUP INT USR1 USR2 XCPU ALRM; } # to stay as long as the program
 has_started() { while read -r node _; do [[ -e $shared/output-$node.log ]] || return; done <"$shared/hosts"; }
 have_exited() { [[ $(squeue --noheader --steps --jobs "$job" --format %j | grep -xE 'daemon|task|launcher' | sort -u) == daemon ]]; }
 end_by_exits() { pset end --by-exits --patience 8760h &>/dev/null; } # a stall is for pset wait to judge
-goes_again() { ((status == 75 && restarts < ${PSET_REQUEUES:-5})); }
+goes_again() { ((status == 75 && restarts < ${PSET_REQUEUES:-5})) && { [[ ${end-} ]] || ! was_ended; }; }
 is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
 is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
+is_ending_for() { [[ $(squeue --noheader --jobs "$job" --format %r) == "$1"* ]]; }
 is_lost() { [[ $nodes ]] && ! grep -qxF "$1" <<<"$nodes"; }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
 is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link
@@ -321,9 +387,8 @@ keepers=$(awk '{ host[NR] = $1 } END { print host[1], host[int(NR / 2) + 1], $1 
 ) | while read -r line; do # a node that Slurm has taken away never comes back to this job
   echo "$line"
   [[ $line != *"Node failure on "* ]] || retire "${line##* }" || true
-  # At SIGTERM, as when this node is shut down, srun kills the step on all nodes, stand-ins included.
-  [[ $line != *"forcing job termination"* ]] || [[ -e $PSET_DIR/_pset.ended ]] || status=75 give_back
 done &
+if await_shutdown; then give_up; fi & # at SIGTERM srun kills its step on all nodes, stand-ins included
 
 finish() {
   if [[ ! ${adding-} ]] && goes_again; then requeue || true; fi
@@ -344,7 +409,7 @@ if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
   end_by_exits
 } &
 program=$!
-await_end --stall "${PSET_STALL:-10m}"
+await_end_or_stall
 if [[ $end ]]; then
   echo "$end"
   [[ ${PSET_GRACE-} == 0 ]] || # which timeout takes for no limit

@@ -1,8 +1,11 @@
 """Jobs that bring more nodes to a running one."""
 
 import json
+import os
 import re
 import shutil
+import time
+from pathlib import Path
 
 import pytest
 from slurm_site import (LAYOUT, LEAVER, MEMBER, ROOT, SLOWLY, WORKER, eventually, pset_on, reboot,
@@ -149,14 +152,32 @@ def test_an_added_node_with_two_addresses_picks_the_jobs_network(submit):
     job.await_status("needs 2 of 3")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a job retires only its own nodes")
 def test_a_node_that_was_added_alone_is_retired_when_it_fails(submit):
     job = submit("-w nid00[1-3]", "job.sbatch", "three.toml", *WORKER, tasks=1)
     job.await_status("needs 2 of 3")
     submit("-w nid004", "add-nodes.sbatch", job.state(), *WORKER, tasks=1)
     job.await_status(r"needs 3 of 4.*spares left +1")
     reboot("nid004")
-    try:
-        eventually(lambda: "needs 2 of 3" in job.pset("status"), 25)
-    except AssertionError:
-        raise TimeoutError("it still counts") from None
+    eventually(lambda: "needs 2 of 3" in job.pset("status"), 25)
+    run("scontrol", "update", "NodeName=nid004", "State=RESUME")  # for the requeued job
+    job.await_status(r"needs 3 of 4.*spares left +1")
+    time.sleep(12)  # beyond the keepers' next look
+    assert re.search(r"needs 3 of 4.*spares left +1", job.pset("status"), re.S)
+
+
+def test_added_nodes_stay_while_their_job_is_suspended_or_slurm_does_not_answer(submit):
+    (squeue := Path("/run/slurm/no-answer/squeue")).parent.mkdir(exist_ok=True)
+    squeue.write_text(f'#!/bin/sh\n[ ! -e no-answer ] && exec {shutil.which("squeue")} "$@"\n')
+    squeue.chmod(0o755)
+    job = submit("-w nid00[1-3]", "job.sbatch", "three.toml", *WORKER, tasks=1,
+                 PATH=f"{squeue.parent}:{os.environ['PATH']}")
+    job.await_status("needs 2 of 3")
+    more = submit("-w nid004", "add-nodes.sbatch", job.state(), *WORKER, tasks=1)
+    job.await_status("needs 3 of 4")
+    run("scontrol", "suspend", more.id)
+    time.sleep(12)  # beyond the keepers' next look
+    run("scontrol", "resume", more.id)
+    (job.folder / "no-answer").touch()
+    time.sleep(12)
+    (job.folder / "no-answer").unlink()
+    assert "needs 3 of 4" in job.pset("status")

@@ -4,8 +4,8 @@ import re
 import time
 
 import pytest
-from slurm_site import (LEAVER, MEMBER, WORKER, cut_off, eventually, power_off, pset_on, reboot,
-                        run, set_down, shut_down)
+from slurm_site import (LEAVER, MEMBER, WORKER, cut_off, eventually, left_on_nodes, power_off,
+                        pset_on, reboot, run, set_down, shut_down)
 
 
 def end_without_first_node(job):
@@ -122,60 +122,92 @@ def test_a_job_without_its_first_node_ends_by_its_tasks_exits(submit, how, statu
     assert not job.state(restarts=1).exists()
 
 
-@pytest.mark.parametrize("how", [pytest.param("set-down", marks=pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="Slurm kills the script")), "shutdown"])
-def test_a_job_is_requeued_if_its_first_node_is_taken_away_alive(submit, how):
-    job = submit("-N 4", "job.sbatch", "three.toml", *WORKER, tasks=1)
-    job.await_status(r"spares left +1")
-    if how == "set-down":
-        set_down(job.first_node())
-    else:
-        shut_down(job.first_node())
-    try:
-        eventually(lambda: job.restarts() or not run("squeue", "--noheader"))
-        if not job.restarts():
-            pytest.fail("it has ended")
-    finally:
-        reboot(job.first_node())
-    job.await_output("has begun", count=2)
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="the script sees only a final end")
-def test_a_job_that_is_shut_down_as_it_writes_results_does_not_run_again(submit):
-    job = submit("-N 3", "job.sbatch", "three.toml", *MEMBER,
-                 "me.end(); print('writing', flush=True); time.sleep(600)", tasks=1)
-    job.await_output("writing", count=3)
-    shut_down(job.first_node())
+def take_first_node_away(job, how):
+    how(job.first_node())
     try:
         eventually(lambda: job.restarts() or not run("squeue", "--noheader")
                    or run("squeue", "--noheader", "--format=%N") == job.first_node())
     finally:
         reboot(job.first_node())
-    if job.restarts():
-        pytest.fail("it was requeued")
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="its old verdict of a stall stands")
-def test_a_first_node_that_is_back_from_a_long_cut_ends_no_job(submit):
-    job = submit("-w nid00[1-4]", "job.sbatch", "three.toml", *LEAVER, tasks=1, PSET_STALL="5s",
+def retire_first_node(job):
+    job.pset("drain", job.first_node())
+    job.pset("retire", job.first_node())
+    eventually((job.state() / "first-daemon-gone").exists)
+
+
+@pytest.mark.parametrize("how", [set_down, shut_down])
+@pytest.mark.parametrize("words", [["three.toml", *WORKER], ["--mpi", "three.toml", "sleep", 600]],
+                         ids=["tasks", "mpi"])
+def test_a_job_is_requeued_if_its_first_node_is_taken_away_alive(submit, how, words):
+    job = submit("-N 4", "job.sbatch", *words, tasks=1)
+    job.await_status(r"spares left +1")
+    take_first_node_away(job, how)
+    assert job.restarts() == 1
+    job.await_output("has begun", count=2)
+
+
+def assert_failed_once(job):
+    assert job.restarts() == 0
+    eventually(lambda: not run("squeue", "--noheader"))
+    assert re.search("JobState=(FAILED|CANCELLED).* Restarts=0",
+                     run("scontrol", "--oneliner", "show", "job", job.id))
+
+
+@pytest.mark.parametrize("how, nodes", [(set_down, 3), (shut_down, 3), (reboot, 2)])
+def test_a_job_that_is_killed_as_it_writes_results_neither_runs_again_nor_succeeds(submit, how,
+                                                                                   nodes):
+    job = submit(f"-N {nodes}", "job.sbatch", "three.toml", *MEMBER,
+                 "me.end(); print('writing', flush=True); time.sleep(600)", tasks=4 - nodes,
+                 PSET_GRACE="1")
+    job.await_output("writing", count=3)
+    take_first_node_away(job, how)
+    assert_failed_once(job)
+
+
+def test_a_finished_job_does_not_run_again_though_its_first_node_lacks_the_end(submit):
+    job = submit("-N 4", "job.sbatch", "three.toml", *LEAVER[:-1], LEAVER[-1].replace(
+        "me.leave()", "me.end(); print('writing', flush=True); time.sleep(600)"), tasks=1)
+    job.await_status(r"spares left +1")
+    retire_first_node(job)
+    eventually(lambda: len(list(job.folder.glob("met-2-*"))) == 3)
+    (job.folder / "go").touch()
+    job.await_output("writing")
+    take_first_node_away(job, shut_down)
+    assert_failed_once(job)
+
+
+def test_a_job_whose_script_is_killed_by_its_user_is_not_requeued(submit):
+    job = submit("-N 4", "job.sbatch", "three.toml", *WORKER, tasks=1)
+    job.await_status(r"spares left +1")
+    run("scancel", "--batch", "--signal=KILL", job.id)
+    eventually(lambda: job.restarts() or not run("squeue", "--noheader"))
+    assert job.restarts() == 0
+
+
+@pytest.mark.parametrize("marked_down", [False, True])
+def test_a_first_node_that_is_back_from_a_long_cut_ends_no_job(submit, marked_down):
+    job = submit("-N 4", "job.sbatch", "three.toml", *LEAVER, tasks=1, PSET_STALL="5s",
                  PSET_GRACE="1")
     job.await_status(r"spares left +1")
-    with cut_off("nid001"):
+    with cut_off(job.first_node()):
+        if marked_down:
+            set_down(job.first_node())
         job.await_output("has had no quorum")
         time.sleep(60)  # until calls to Slurm have given up
     time.sleep(25)  # beyond the script's second look
     (job.folder / "go").touch()
     eventually(lambda: not run("squeue", "--noheader"), 120)
-    if job.exit_status() != 0 or job.state(restarts=1).exists():
-        pytest.fail("its first run was ended")
+    assert job.exit_status() == 0 and not job.state(restarts=1).exists()
+    if marked_down:  # Slurm does not wait for such a node
+        eventually(lambda: not left_on_nodes())
 
 
 def test_an_outage_of_a_retired_first_node_ends_no_job(submit):
     job = submit("-w nid00[1-4]", "job.sbatch", "three.toml", *LEAVER, tasks=1)
     job.await_status(r"spares left +1")
-    job.pset("drain", "nid001")
-    job.pset("retire", "nid001")
-    eventually((job.state() / "first-daemon-gone").exists)
+    retire_first_node(job)
     with cut_off("nid001"):
         eventually(lambda: re.search("shows the job's end$", job.output(), re.M), 120)
     (job.folder / "go").touch()

@@ -66,16 +66,14 @@ def test_a_last_checkpoint_may_take_as_long_as_slurm_allows(default_kill_wait, s
     assert (job.folder / "saved").exists()
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="it passes for the first node's shutdown")
-def test_sigterm_to_the_full_job_requeues_nothing(submit):
+@pytest.mark.parametrize("mode", [[], ["--mpi"]], ids=["tasks", "mpi"])
+def test_sigterm_to_the_full_job_requeues_nothing(submit, mode):
     program = "trap 'sleep 2; exit 3' TERM; echo ready; while :; do sleep 0.1; done"
-    job = submit("-N 3", "job.sbatch", "three.toml", "sh", "-c", program, tasks=1)
+    job = submit("-N 3", "job.sbatch", *mode, "three.toml", "sh", "-c", program, tasks=1)
     job.await_output("ready", count=3)
     run("scancel", "--full", "--signal=TERM", job.id)
     eventually(lambda: job.restarts() or not run("squeue", "--noheader"))
-    if job.restarts():
-        pytest.fail("it was requeued")
-    assert job.exit_status() != 0
+    assert job.restarts() == 0 and job.exit_status() != 0
 
 
 def start_counting_warnings(submit):
@@ -121,8 +119,16 @@ def test_a_warning_that_slurm_sends_to_every_process_reaches_each_rank_once(subm
 
 
 def test_a_job_that_ends_with_75_at_its_time_limit_is_requeued(default_kill_wait, submit):
+    # Slurm then sends SIGTERM twice.
     program = """[ "$SLURM_RESTART_COUNT" ] && exec pset end
-                 trap 'exec pset end --status 75' TERM; echo ready; while :; do sleep 0.1; done"""
+                 trap 'trap "" TERM; exec pset end --status 75' TERM
+                 echo ready; while :; do sleep 0.1; done"""
     job = submit("-N 1 --time 1", "job.sbatch", "one.toml", "sh", "-c", program, tasks=1)
     eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 180)
     assert job.restarts() == 1 and job.exit_status() == 0
+
+
+def test_a_time_limit_by_itself_requeues_nothing(submit):
+    job = submit("-N 3 --time 1", "job.sbatch", "three.toml", *WORKER, tasks=1)
+    eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 180)
+    assert job.restarts() == 0

@@ -14,11 +14,11 @@ STRANGER = 61235
 
 
 def run_epilog(shared, directory, node="nid1"):
-    """On a node that keeps the job's history."""
+    """On a node that keeps the job's history. As the first node, it asks Slurm nothing."""
     shared.mkdir(exist_ok=True)
     shutil.copy(SCRIPT, shared / "epilog")
     variables = {"PSET_DIR": str(directory), "shared": str(shared), "keepers": node,
-                 "SLURMD_NODENAME": node, "PATH": f"{BIN}:{os.environ['PATH']}"}
+                 "SLURMD_NODENAME": node, "PATH": f"{BIN}:{os.environ['PATH']}", "home": node}
     subprocess.run(["bash", shared / "epilog"], env=os.environ | variables, check=True)
 
 
