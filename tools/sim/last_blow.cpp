@@ -10,10 +10,17 @@ enum class Blow : uint8_t { kCrash, kFreeze, kPowerOff, kKillDaemon, kFreezeDaem
 constexpr const char* kBlowNames[] = {"a crash",         "a freeze",        "a power cut",
                                       "a killed daemon", "a frozen daemon", "a narrow path"};
 
+// The manual's figure. The daemon's own would grow with any fault that delays a verdict.
+Duration documented_wait_for_daemon(const Settings& settings) {
+  const Duration thirty_beats = 30 * settings.election_timeout / 4;
+  return std::max(settings.process_timeout,
+                  settings.with_arp(std::max(settings.node_timeout, thirty_beats)));
+}
+
 // Gaps between a tardy port's answers look like a flap, which must not count against a frozen
 // daemon. The elections' time in patience_for() covers the ride-through, but not ARP's retry.
 Duration patience_for_daemon(const Settings& settings, Port port) {
-  const Duration wait = Patience::for_daemon(settings);
+  const Duration wait = documented_wait_for_daemon(settings);
   return port == Port::kTardy ? settings.with_arp(wait) : wait;
 }
 
@@ -34,7 +41,7 @@ Duration patience_for(Blow blow, const Settings& settings, bool clean, Port port
              settings.election_timeout * (clean ? 1 : 3);
     case Blow::kNarrowPath:
       // As a coordinator or a relay it first holds up the rounds, which can take several elections.
-      return std::max(Patience::for_daemon(settings), 2 * settings.touch_span()) +
+      return std::max(documented_wait_for_daemon(settings), 2 * settings.touch_span()) +
              10 * settings.election_timeout;
   }
   return {};
