@@ -245,6 +245,8 @@ class Cluster:
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda node: until(lambda: settled(node), f"daemon {node} to settle"),
                           self.roster))
+        for node in self.roster:
+            self.disk(node).note_settled()
         self.operate("ls")
 
     def log(self, node: int, *words: str) -> list[dict[str, Any]]:

@@ -30,6 +30,7 @@ class Disk:
         self._record = run / "records" / f"disk{node}.jsonl"
         self.is_spoilt = False  # since its daemon last started
         self._record_at_start = 0
+        self._record_when_settled: int | None = None  # for the first time since it was last harmed
         self._archive_at_start: dict[int, int] = {}  # its size, by its inode
 
     def start(self) -> dict[str, str]:
@@ -44,6 +45,20 @@ class Disk:
     def syncs_of(self, name: str) -> int:
         """How often the daemon has synced that file since it started."""
         return read(self._record).count(b'"file":"%s"' % name.encode(), self._record_at_start)
+
+    def note_harm(self) -> None:
+        self._record_when_settled = None
+
+    def note_settled(self) -> None:
+        if self._record_when_settled is None:
+            self._record_when_settled = _size(self._record)
+
+    def is_in_doubt(self) -> bool:
+        """It was new, torn, emptied or spoilt, and may not yet hold its daemon's admission.
+
+        The first sync after the job has settled may be of a write from before."""
+        since = self._record_when_settled
+        return since is None or read(self._record).count(b'"file":"log"', since) < 2
 
     def is_caught(self) -> bool:
         return (self.flags / "caught").exists()
@@ -83,6 +98,8 @@ class Disk:
         tail = (_torn_in_room(rest, size, chance) if rest.endswith(ROOM * SECTOR)
                 else _torn_at_the_end(rest, chance))
         self.log.write_bytes(synced + tail)
+        if tail.rstrip(ROOM):
+            self.note_harm()
         if tail.rstrip(ROOM) or unsynced_archive or (self.folder / "log.new").exists():
             return TornTail(self, synced, self.damaged_files())
         return None
@@ -101,6 +118,7 @@ class Disk:
     def spoil(self, copies: list[Path], chance: random.Random) -> None:
         """Leaves no files, old ones, a wrong byte in one, or two that don't belong together."""
         self.is_spoilt = True
+        self.note_harm()
         how = chance.choice(["none", "none", "old", "old", "damaged", "damaged", "mismatched"])
         file = chance.choice([self.log, self.archive]) if _size(self.archive) else self.log
         data = bytearray(read(file))

@@ -7,7 +7,7 @@ import shutil
 import signal
 import threading
 import time
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Iterable, Iterator
@@ -38,6 +38,7 @@ class Injector:
         self._cut_since = 0.0
         self._cables: dict[int, Cable] = {}
         self._gone: set[str] = set()  # ranks, whose process ids may be used again
+        cluster.settle()  # the first disks are in doubt until then
 
     def calm(self, seconds: float) -> None:
         with self.span("calm", clients=[client.name for client in self.cluster.clients]):
@@ -170,15 +171,17 @@ class Injector:
                 time.sleep(0.15 * mid_sync)
                 self.cluster.kill_daemons(nodes)
             yield
-            self.cluster.start_daemons(nodes)
+            roster = self.cluster.roster
+            doubted = [node for node in roster if self.cluster.disk(node).is_in_doubt()]
+            with self.span("disks_in_doubt", nodes=doubted, size=len(roster)):
+                self.cluster.start_daemons(nodes)
 
     @contextmanager
     def powerless(self, nodes: list[int], mid_sync: bool = True) -> Iterator[None]:
         """As `down`, and each log loses what was not synced, or is left with a torn tail."""
         with self.down(nodes, mid_sync and self.random.random() < 0.5):
             kept = {node: self.cluster.disk(node).cut_power(self.random) for node in nodes}
-            with self.span("may_lose_commits") if any(kept.values()) else nullcontext():
-                yield
+            yield
             # A disk that was spoilt meanwhile has more wrong with it than its tail.
             torn = {node: tail for node, tail in kept.items() if tail and not tail.disk.is_spoilt}
         for node in self.random.sample(list(torn), min(len(torn), 40)):
@@ -249,6 +252,7 @@ class Injector:
     def empty_folders(self, nodes: list[int]) -> None:
         for node in nodes:
             shutil.rmtree(self.cluster.directory(node))
+            self.cluster.disk(node).note_harm()
 
     @contextmanager
     def ballast(self, nodes: list[int], slowness: int = 1) -> Iterator[None]:

@@ -92,6 +92,8 @@ def deleted_logs(job: Injector) -> None:
     logs = [file for disk in disks for file in (disk.log, disk.archive) if file.exists()]
     for log in logs:
         log.unlink()
+    for node in job.cluster.roster:
+        job.cluster.disk(node).note_harm()
     until(lambda: all(log.exists() for log in logs), "the logs to be put back")
     with job.powerless(job.cluster.roster):
         pass

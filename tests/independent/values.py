@@ -7,6 +7,8 @@ from meetings import held
 from record import Call, Record
 from versions import Verdicts
 
+TOOK_EFFECT = ("OK", "UNDERCUT")
+
 
 @dataclass
 class Commit:
@@ -26,8 +28,18 @@ def _commits(record: Record) -> dict[int, Commit]:
     return commits
 
 
+def _only_repeats_are_undercut(record: Record) -> Verdicts:
+    unsettled: set[int] = set()
+    for call in sorted(record.ops("commit"), key=lambda call: call.start):
+        if call.status == "UNDERCUT":
+            yield None if call.args["value"] in unsettled else f"{call} repeats no open try"
+        elif call.status in ("UNKNOWN", "OPEN"):
+            unsettled.add(call.args["value"])
+
+
 def only_current_commits(record: Record) -> Verdicts:
-    """A commit on a version that anyone had seen superseded does not succeed."""
+    """A commit on a version that anyone had seen superseded does not take effect."""
+    yield from _only_repeats_are_undercut(record)
     superseded: dict[int, Call] = {}
     pending = sorted({commit.version for commit in _commits(record).values()}, reverse=True)
     for call in record.calls:
@@ -37,7 +49,8 @@ def only_current_commits(record: Record) -> Verdicts:
     for commit in _commits(record).values():
         newer = superseded.get(commit.version)
         if newer and newer.end + record.skew < commit.first.start:
-            yield f"{newer}, and then {commit.last}" if commit.last.status == "OK" else None
+            took_effect = commit.last.status in TOOK_EFFECT
+            yield f"{newer}, and then {commit.last}" if took_effect else None
 
 
 def arrivals(record: Record) -> dict[int, float]:
@@ -56,7 +69,7 @@ def arrivals(record: Record) -> dict[int, float]:
 def last_commit_is_told(record: Record) -> Verdicts:
     """A meeting or world is told a value that was not refused, and none that was overwritten."""
     commits, not_before = _commits(record), arrivals(record)
-    done = [commit for commit in commits.values() if commit.last.status in ("OK", "UNDERCUT")]
+    done = [commit for commit in commits.values() if commit.last.status in TOOK_EFFECT]
     firsts = {call.got["stamp"]: call for call in reversed(record.ops("meet", "rebuild", "world"))
               if call.status == "OK"}
     for stamp, call in firsts.items() if commits else []:
@@ -66,7 +79,7 @@ def last_commit_is_told(record: Record) -> Verdicts:
         if not told:
             known = call.got["committed"] == NO_VALUE and not earlier
             yield None if known else f"{call}, after {len(earlier)} commits"
-        elif told.last.status not in ("OK", "UNDERCUT", "OPEN", "UNKNOWN"):
+        elif told.last.status not in (*TOOK_EFFECT, "OPEN", "UNKNOWN"):
             yield f"{call} has the value of {told.last}, first tried in {told.first}"
         elif told.version > call.got["version"] or told.first.start > call.end + record.skew:
             yield f"{call} came before {told.first}"

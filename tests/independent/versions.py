@@ -24,8 +24,12 @@ def one_list(record: Record) -> Verdicts:
 
 
 def _skips_have_causes(record: Record) -> Verdicts:
-    """Numbers skip only after `pset recover`, or a power cut that tore a log."""
-    cause = min((span.start for span in record.during("may_lose_commits")), default=None)
+    """Numbers skip only after `pset recover`, or a restart with half of the disks in doubt.
+
+    Up to a tenth of the seats may be absent, and their disks are not asked."""
+    causes = [span for span in record.during("disks_in_doubt")
+              if 2 * (len(span.nodes) + span.size // 10) >= span.size]
+    cause = min((span.start for span in causes + record.during("may_lose_commits")), default=None)
     for call in record.calls:
         if cause is None or call.end + record.skew < cause:
             yield from (f"{held} follows a skip that has no cause: {call}"

@@ -51,6 +51,22 @@ def an_old_version_commits(record: Record) -> None:
                                 args={"version": 1, "value": -1}))
 
 
+@breaks("only_current_commits")
+def an_old_version_is_undercut(record: Record) -> None:
+    like, start = record.ops("commit")[0], after_all_else(record)
+    args = {"version": 1, "value": -1}
+    record.calls += [replace(like, start=at, end=at, status=status, args=args)
+                     for at, status in [(start, "UNKNOWN"), (start + 1, "UNDERCUT")]]
+
+
+@breaks("only_current_commits")
+def a_first_try_is_undercut(record: Record) -> None:
+    like, start = record.ops("commit")[0], after_all_else(record)
+    newest = max(version for name, version in record.versions() if name == "coupled")
+    record.calls.append(replace(like, start=start, end=start, status="UNDERCUT",
+                                args={"version": newest, "value": -1}))
+
+
 @breaks("last_commit_is_told")
 def a_refused_value_told(record: Record) -> None:
     told = good(record, "meet", "rebuild")[-1].got["committed"]

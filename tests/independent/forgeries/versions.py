@@ -2,7 +2,7 @@
 from dataclasses import replace
 
 from forgeries.means import after_all_else, alter_set, breaks, good, second_collector
-from record import Record
+from record import Record, Span
 from versions import audited, first_sightings
 
 
@@ -22,12 +22,23 @@ def a_higher_version_made_earlier(record: Record) -> None:
     alter_set(good(record, "latest")[-1], "ocean", version=10**6, epoch=0)
 
 
-@breaks("one_order")
-def a_skip_without_a_cause(record: Record) -> None:
-    record.spans = [span for span in record.spans if span.kind != "may_lose_commits"]
+def _add_a_skip_and_no_cause(record: Record) -> None:
+    record.spans = [span for span in record.spans
+                    if span.kind not in ("may_lose_commits", "disks_in_doubt")]
     call = good(record, "latest")[-1]
     call.epoch = max(other.newest_epoch for other in record.calls) + 1
     alter_set(call, "ocean", version=10**18 + 1, epoch=call.epoch)
+
+
+@breaks("one_order")
+def a_skip_without_a_cause(record: Record) -> None:
+    _add_a_skip_and_no_cause(record)
+
+
+@breaks("one_order")
+def a_skip_with_under_half_of_the_disks_in_doubt(record: Record) -> None:
+    _add_a_skip_and_no_cause(record)
+    record.spans.append(Span("disks_in_doubt", 0, 0, nodes=[0, 1], size=5))
 
 
 @breaks("unique_ids")

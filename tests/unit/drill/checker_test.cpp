@@ -61,6 +61,24 @@ TEST_F(Checker, RejectsASkipUnlessDaemonsRestartedWithoutAMajority) {
   EXPECT_THAT(broken(), testing::Not(Contains("no_loss")));
 }
 
+TEST_F(Checker, RejectsASkipThatWasSeenBeforeTheRestart) {
+  version(kScratch, 5'000'001, 3, {2});
+  spread(3, {2, 1, 2, 2, 5'000'001}, 5);
+  fault(FaultKind::kDaemonDead, {0, 1, 2}, 6, 7);
+  EXPECT_THAT(broken(), Contains("no_loss"));
+  fault(FaultKind::kDaemonDead, {0, 1, 2}, 3, 4);
+  EXPECT_THAT(broken(), testing::Not(Contains("no_loss")));
+}
+
+TEST_F(Checker, RejectsASkipAfterKillsOfUnderHalfOfTheDaemons) {
+  version(kScratch, 5'000'001, 3, {2});
+  fault(FaultKind::kDaemonFrozen, {2}, 3, 4);
+  fault(FaultKind::kDaemonDead, {0, 1}, 3, 4);
+  EXPECT_THAT(broken(), Contains("no_loss"));
+  fault(FaultKind::kDaemonDead, {3}, 3.5, 3.6);
+  EXPECT_THAT(broken(), testing::Not(Contains("no_loss")));
+}
+
 TEST_F(Checker, RejectsAnIdUsedAgain) {
   call(Op::kAttach, 0, 20).value = 3;
   EXPECT_THAT(broken(), ElementsAre("no_reuse"));

@@ -72,18 +72,38 @@ void check_version_order(const Evidence& evidence, uint32_t set, Findings& findi
   }
 }
 
-// No drill runs `pset recover`. So a skip takes a kill, which may tear a log, and no majority.
-void check_skips(const Evidence& evidence, Findings& findings) {
+// No drill runs `pset recover`. So a skip takes a time without a majority, and kills that may have
+// torn half of the logs. A log counts until its daemon has caught up, and so may absent seats.
+Nanos first_cause_of_a_skip(const Evidence& evidence) {
+  const Timeline& timeline = evidence.timeline;
+  const uint32_t founders = evidence.job.cluster.nodes + evidence.job.cluster.spare_nodes;
+  const auto are_half_in_doubt = [&](Nanos time) {
+    uint32_t killed = 0;
+    for (uint32_t node = 0; node < evidence.job.all_nodes; ++node)
+      killed += timeline.node(node).dead.touches(time - kCatchUpLimit, time);
+    return 2 * (killed + evidence.job.all_nodes / 10) >= founders;
+  };
+  Nanos first = kForever;
   for (uint32_t node = 0; node < evidence.job.all_nodes; ++node) {
-    for (const Period dead : evidence.timeline.node(node).dead.all()) {
-      if (dead.until != kForever && !evidence.timeline.has_majority(dead.from, dead.until)) return;
+    for (const Period dead : timeline.node(node).dead.all()) {
+      if (dead.from >= first || timeline.has_majority(dead.from, dead.until)) continue;
+      if (are_half_in_doubt(dead.from)) first = dead.from;
     }
   }
+  return first;
+}
+
+void check_skips(const Evidence& evidence, Findings& findings) {
+  const Nanos cause = first_cause_of_a_skip(evidence);
   for (uint32_t set = 0; set < evidence.versions.size(); ++set) {
     const auto& versions = evidence.versions[set];
-    if (versions.empty() || first_in_row(versions.rbegin()->first) == 1) continue;
+    const auto skipped = std::ranges::find_if(
+        versions, [](const auto& known) { return first_in_row(known.first) != 1; });
+    if (skipped == versions.end()) continue;
+    const Nanos seen = evidence.first_seen(skipped->second.epoch);
+    if (cause != kForever && seen + evidence.job.skew >= cause) continue;
     findings.add("no_loss", "{} follows a skip, though no commit can have been lost",
-                 evidence.name(set, versions.rbegin()->first));
+                 evidence.name(set, skipped->first));
   }
 }
 
