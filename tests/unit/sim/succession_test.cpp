@@ -53,5 +53,22 @@ TEST_F(Succession, ASecondNodeInAnyPhaseTakesLittleLongerThanALoneOne) {
   }
 }
 
+TEST(AnAttach, WhoseLateCopyReachesTheNextCoordinatorIsAppliedOnce) {
+  Stage stage({.nodes = 5}, ocean_of(1));
+  const Machine home = stage.leaves().back();
+  std::optional<Message> copy;
+  stage.cluster.on_send = [&](const Message& message) {
+    const auto* upward = std::get_if<Upward>(&message.body);
+    if (upward != nullptr && !upward->requests.empty() && !copy) copy = message;
+  };
+  stage.attach(home, 0);
+  ASSERT_TRUE(copy);
+  stage.kill_daemon(stage.coordinator());
+  stage.run_for(1s);
+  stage.daemon(stage.coordinator()).deliver(home, *copy);
+  stage.run_for(1s);
+  EXPECT_FALSE(stage.cluster.sets().live(ProcessId(2)));
+}
+
 }  // namespace
 }  // namespace pset::sim
