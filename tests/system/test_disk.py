@@ -345,7 +345,11 @@ def test_a_restart_of_all_waits_for_a_daemon_that_is_long_in_reading_its_log(job
         job.kill_daemon(node)
     lengthen(job.node(2) / "log", 3 << 19)  # two readings take 8 s
     with ThreadPoolExecutor() as pool, job.fault("slow", 2):
-        list(pool.map(job.restart_daemon, [2, 1, 0]))
+        reader = pool.submit(job.restart_daemon, 2)
+        list(pool.map(job.restart_daemon, [1, 0]))
+        others_back = time.monotonic()
+        reader.result()
+    assert time.monotonic() - others_back > 5, "the reading did not outlast the process timeout"
     assert not any(job.node(2).glob("log.damaged.*"))
     job.create("ice", node=2)
     job.assert_ranks_untouched()

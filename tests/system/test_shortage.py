@@ -206,9 +206,11 @@ while True:
     due += float(sys.argv[2])
     time.sleep(max(0, due - time.monotonic()))
 """
+RESTART = "restart"
 
 
-def check_catches_up(make_cluster, rate, churn, pauses, restarts=0):
+def check_catches_up(make_cluster, rate, churn, outages):
+    """Each outage is a restart, or the seconds of a pause."""
     job = Job(make_cluster(), range(1, 6)).begin()
     first = job.nodes[job.status(1)["coordinator"]]
     slow = first % 5 + 1
@@ -219,41 +221,46 @@ def check_catches_up(make_cluster, rate, churn, pauses, restarts=0):
     subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
     load = job.start_rank(first, command=[sys.executable, "-c", CHURN, *churn])
     time.sleep(5)
-    for pause in pauses:
-        job.daemons[slow].send_signal(signal.SIGSTOP)
-        time.sleep(pause)
-        job.daemons[slow].send_signal(signal.SIGCONT)
+    for number, outage in enumerate(outages, 1):
+        if outage == RESTART:
+            job.kill(slow)
+            time.sleep(0.2)
+            job.start(slow)
+        else:
+            job.daemons[slow].send_signal(signal.SIGSTOP)
+            time.sleep(outage)
+            job.daemons[slow].send_signal(signal.SIGCONT)
         time.sleep(10)
-    for _ in range(restarts):
-        job.kill(slow)
-        time.sleep(0.2)
-        job.start(slow)
-        time.sleep(10)
-    assert load.poll() is None
-    assert job.status(slow)["commit"] + 10 > job.status(first)["commit"]
+        assert load.poll() is None
+        reached = job.status(slow)["commit"]
+        lag = job.status(first)["commit"] - reached
+        assert lag < 10, f"{lag} entries behind after outage {number}"
 
 
-COME_TWICE = pytest.mark.xfail(reason="entries come twice, from the parent's queue and by pulls",
-                               match=r"assert \(\d+ \+ 10\) >", strict=False)
+STAYS_BEHIND = r"\d+ entries behind after outage \d"
+NO_ROOM = pytest.mark.xfail(reason="the link has no room for the backlog", match=STAYS_BEHIND)
 
 
-@pytest.mark.parametrize("mbit", [20, pytest.param(10, marks=COME_TWICE),
-                                  pytest.param(8, marks=COME_TWICE)])
+@pytest.mark.parametrize("mbit", [20, pytest.param(10, marks=NO_ROOM),
+                                  pytest.param(8, marks=NO_ROOM)])
 def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request, mbit):
+    """On the fuller links one pause is sometimes made up for, so more and longer ones follow."""
     if ran_in_own_network(request, OWN_QUEUE):
         return
-    check_catches_up(make_cluster, f"rate {mbit}mbit burst 32k", (600, 0.125), [3])
+    pauses = [3] if mbit == 20 else [3, *[8] * 12]
+    check_catches_up(make_cluster, f"rate {mbit}mbit burst 32k", (600, 0.125), pauses)
 
 
 @pytest.mark.xfail(reason="repeated pulls, observers' waves and pings fill the link",
-                   match=r"assert \(\d+ \+ 10\) >", strict=False)
+                   match=STAYS_BEHIND)
 def test_a_daemon_catches_up_after_short_pauses_on_a_very_slow_link(make_cluster, request):
+    """Not every outage starts the jam, so they go on until one does."""
     if ran_in_own_network(request, OWN_QUEUE):
         return
-    check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3, restarts=2)
+    check_catches_up(make_cluster, "rate 400kbit", (20, 0.2), [0.4] * 3 + [RESTART] * 30)
 
 
-def check_dead_process_goes(make_cluster, survivors, rate="1mbit"):
+def check_dead_process_goes(make_cluster, survivors, rate="1mbit", limit=30):
     job = Job(make_cluster(), [1, 2, 3]).begin()
     first = job.nodes[job.status(1)["coordinator"]]
     slow = first % 3 + 1
@@ -275,7 +282,10 @@ def check_dead_process_goes(make_cluster, survivors, rate="1mbit"):
     rank.kill()
     shutil.rmtree(job.dir(slow))
     job.start(slow)
-    time.sleep(30)
+    deadline = time.monotonic() + limit
+    time.sleep(min(limit, 30))  # for a survivor to be lost too
+    while job.status(first)["processes"] > survivors and time.monotonic() < deadline:
+        time.sleep(0.2)
     assert job.status(first)["processes"] == survivors
 
 
@@ -284,11 +294,14 @@ def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_clu
         check_dead_process_goes(make_cluster, survivors=0)
 
 
-@pytest.mark.xfail(reason="it goes 10 s after the first snapshot, which can take over 20 s",
-                   match="assert 2 == 1", strict=False)
-def test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags(make_cluster, request):
+AFTER_THE_SNAPSHOT = pytest.mark.xfail(
+    reason="it goes 10 s after the first snapshot, which takes many seconds", match="assert 2 == 1")
+
+
+@pytest.mark.parametrize("limit", [pytest.param(10, marks=AFTER_THE_SNAPSHOT), 120])
+def test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags(make_cluster, request, limit):
     if not ran_in_own_network(request, OWN_QUEUE):
-        check_dead_process_goes(make_cluster, survivors=1)
+        check_dead_process_goes(make_cluster, survivors=1, limit=limit)
 
 
 @pytest.mark.xfail(reason="it waits for the first snapshot, which takes over 20 s at this rate",
