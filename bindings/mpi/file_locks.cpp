@@ -49,9 +49,10 @@ int locking(const OpenFile* file, Call call) {
 }
 
 // Open MPI drops the error, and the request would never end. Nor does it note the file, whose
-// handler a failed wait calls.
+// handler a failed wait calls, or clear the status, for whose error that wait frees it.
 int end_unless_begun(int error, const OpenFile& file, MPI_Request request) {
   fields_of(request).comm = reinterpret_cast<MPI_Comm>(file.handle);
+  fields_of(request).status.MPI_ERROR = MPI_SUCCESS;
   if (error != MPI_SUCCESS) fields_of(request).end_with(MPI_ERR_IO);
   return error;
 }
@@ -102,8 +103,11 @@ ssize_t mca_fbtl_posix_ipreadv(OpenFile* file, MPI_Request request) {
 bool mca_fbtl_posix_progress(MPI_Request request) {
   static const auto move_on = original(mca_fbtl_posix_progress, __func__);
   gave_up = false;
-  fields_of(request).status.MPI_ERROR = MPI_ERR_IO;  // until it has moved all
-  return move_on(request);
+  int& error = fields_of(request).status.MPI_ERROR;
+  error = MPI_ERR_IO;  // unless it has moved all
+  const bool is_done = move_on(request);
+  if (!is_done) error = MPI_SUCCESS;  // a failed wait frees each of its requests that has an error
+  return is_done;
 }
 
 // These lock the file that holds the shared pointer.

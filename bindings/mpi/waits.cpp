@@ -50,7 +50,8 @@ MPI_Comm revoke_at_faults(std::span<MPI_Request> requests) {
 }
 
 // The standard would let it return at the first failure. Few programs then wait for the rest, so it
-// waits for all that the fault will end. Another handle's may never end.
+// waits for all that the fault will end, and for those on files, which need no other rank. Another
+// handle's may never end.
 void await_all(std::span<MPI_Request> requests) {
   const PollingFor polling(requests);
   auto first_open = requests.begin();
@@ -58,13 +59,15 @@ void await_all(std::span<MPI_Request> requests) {
     first_open = std::find_if(first_open, requests.end(), is_open);
     if (first_open == requests.end()) return;
     MPI_Comm struck = polls % kPollsPerLook == 0 ? revoke_at_faults(requests) : nullptr;
-    const auto is_doomed = [&](MPI_Request request) {
+    const auto will_end = [&](MPI_Request request) {
       if (!is_open(request)) return false;
-      MPI_Comm comm = fields_of(request).comm_if_any();
-      if (comm == nullptr) return fields_of(request).type == RequestFields::kChain;
+      const RequestFields& fields = fields_of(request);
+      MPI_Comm comm = fields.comm_if_any();
+      if (comm == nullptr)
+        return fields.type == RequestFields::kChain || fields.type == RequestFields::kFile;
       return is_revoked(comm) || are_revoked_together(comm, struck);
     };
-    if (struck != nullptr && std::none_of(first_open, requests.end(), is_doomed)) return;
+    if (struck != nullptr && std::none_of(first_open, requests.end(), will_end)) return;
     opal_progress();
   }
 }

@@ -52,6 +52,10 @@ struct Window {
 
   // From then on a lock may be held for good, and no transfer begins.
   bool is_revoked() const { return generation->is_revoked(); }
+  // Counts a look at its memory.
+  bool is_awaited_in_vain() {
+    return open_transfers == 0 && is_revoked() && ++idle_polls > kPollsInVain;
+  }
 };
 
 struct Transfer {
@@ -68,6 +72,8 @@ struct Transfer {
 
 std::mutex mutex;
 auto& windows = lasting<std::unordered_map<void*, std::shared_ptr<Window>>>();  // and by channel
+// Of a generation too, but with no channel. So is one in a node's shared memory.
+auto& direct_windows = lasting<std::unordered_map<MPI_Win, std::shared_ptr<Window>>>();
 auto& transfers = lasting<std::unordered_set<Transfer*>>();
 auto& freed_early = lasting<std::vector<MPI_Win>>();  // by the program, but not yet retired
 Operations real;
@@ -161,10 +167,15 @@ std::shared_ptr<Window> window_of(MPI_Win handle) {
   return found == windows.end() ? nullptr : found->second;
 }
 
+std::shared_ptr<Window> direct_window_of(MPI_Win handle) {
+  const std::scoped_lock lock(mutex);
+  const auto found = direct_windows.find(handle);
+  return found == direct_windows.end() ? nullptr : found->second;
+}
+
 // Open MPI spins on memory that a peer will never write, and has no way out but its polls.
 template <typename Call>
-int synchronize(MPI_Win handle, Call call) {
-  const std::shared_ptr<Window> window = window_of(handle);
+int synchronize(MPI_Win handle, const std::shared_ptr<Window>& window, Call call) {
   if (!window) {
     const PollingFor polling(handle);
     return call();
@@ -180,6 +191,19 @@ int synchronize(MPI_Win handle, Call call) {
   }
   awaited = outer;
   return window->is_damaged ? MPIX_ERR_PROC_FAILED : error;
+}
+
+template <typename Call>
+int synchronize(MPI_Win handle, Call call) {
+  return synchronize(handle, window_of(handle), call);
+}
+
+// For a call that makes no poll, but with which the program itself can spin on memory.
+template <typename Call>
+int look_directly(MPI_Win handle, Call call) {
+  const std::shared_ptr<Window> window = direct_window_of(handle);
+  if (window && window->is_awaited_in_vain()) return MPIX_ERR_PROC_FAILED;
+  return synchronize(handle, window, call);
 }
 
 int fail_if_damaged(MPI_Request request) {
@@ -267,9 +291,7 @@ int poll_or_leave_window(int (*poll)()) {
   Window* const window = std::exchange(awaited, nullptr);  // polls can nest
   const int events = poll();
   awaited = window;
-  if (window != nullptr && window->open_transfers == 0 && window->is_revoked() &&
-      ++window->idle_polls > kPollsInVain)
-    throw WaitInVain();
+  if (window != nullptr && window->is_awaited_in_vain()) throw WaitInVain();
   return events;
 }
 
@@ -299,9 +321,13 @@ int ompi_osc_base_select(MPI_Win handle, void** base, size_t size, int unit, MPI
   lacks_segment = false;
   const PollingFor polling(comm);
   const int error = make(handle, base, size, unit, comm, flavor, model);
-  if (const auto window = std::exchange(being_made, nullptr); window.use_count() > 1) {
+  if (const auto window = std::exchange(being_made, nullptr)) {
     const std::scoped_lock lock(mutex);
-    windows[handle] = window;
+    if (window.use_count() > 1) {
+      windows[handle] = window;
+    } else if (error == MPI_SUCCESS && !lacks_segment) {
+      direct_windows[handle] = window;
+    }
   }
   return error == MPI_SUCCESS && lacks_segment ? MPI_ERR_RMA_SHARED : error;
 }
@@ -314,6 +340,10 @@ int ompi_comm_dup(MPI_Comm comm, MPI_Comm* copy) {
 }
 
 int ompi_win_free(MPI_Win handle) {
+  {
+    const std::scoped_lock lock(mutex);
+    direct_windows.erase(handle);
+  }
   const std::shared_ptr<Window> window = window_of(handle);
   if (!window || window->is_retired || agree_to_free(*window)) return free_now(handle);
   const std::scoped_lock lock(mutex);
@@ -365,11 +395,39 @@ PSET_ON_WINDOW(flush_local, (int rank, MPI_Win handle), (rank, handle))
 PSET_ON_WINDOW(unlock_all_atomic, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(flush_all, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(flush_local_all, (MPI_Win handle), (handle))
+PSET_ON_WINDOW(sync, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(complete_atomic, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(start_atomic, (MPI_Group group, int hints, MPI_Win handle), (group, hints, handle))
 PSET_ON_WINDOW(post_atomic, (MPI_Group group, int hints, MPI_Win handle), (group, hints, handle))
 PSET_ON_WINDOW(wait_atomic, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(test_atomic, (MPI_Win handle, int* done), (handle, done))
+
+// A window in one node's shared memory has no transfers, so only its waits fail. A wait that has
+// failed leaves the window's mutex held, which the calls that open and close an epoch take.
+#define PSET_WAIT_IN_NODE(name, parameters, arguments)                                    \
+  int ompi_osc_sm_##name parameters {                                                     \
+    static const auto call = original(ompi_osc_sm_##name, __func__);                      \
+    return synchronize(handle, direct_window_of(handle), [&] { return call arguments; }); \
+  }
+#define PSET_LOOK_IN_NODE(name, parameters, arguments)               \
+  int ompi_osc_sm_##name parameters {                                \
+    static const auto call = original(ompi_osc_sm_##name, __func__); \
+    return look_directly(handle, [&] { return call arguments; });    \
+  }
+
+PSET_WAIT_IN_NODE(lock, (int kind, int rank, int hints, MPI_Win handle),
+                  (kind, rank, hints, handle))
+PSET_WAIT_IN_NODE(lock_all, (int hints, MPI_Win handle), (hints, handle))
+PSET_WAIT_IN_NODE(start, (MPI_Group group, int hints, MPI_Win handle), (group, hints, handle))
+PSET_WAIT_IN_NODE(post, (MPI_Group group, int hints, MPI_Win handle), (group, hints, handle))
+PSET_WAIT_IN_NODE(complete, (MPI_Win handle), (handle))
+PSET_WAIT_IN_NODE(wait, (MPI_Win handle), (handle))
+PSET_LOOK_IN_NODE(test, (MPI_Win handle, int* done), (handle, done))
+PSET_LOOK_IN_NODE(sync, (MPI_Win handle), (handle))
+PSET_LOOK_IN_NODE(flush, (int rank, MPI_Win handle), (rank, handle))
+PSET_LOOK_IN_NODE(flush_local, (int rank, MPI_Win handle), (rank, handle))
+PSET_LOOK_IN_NODE(flush_all, (MPI_Win handle), (handle))
+PSET_LOOK_IN_NODE(flush_local_all, (MPI_Win handle), (handle))
 
 // These may wait for the target's lock.
 #define PSET_TRANSFER(name, parameters, arguments)                                         \

@@ -205,6 +205,43 @@ static void file_of_longs(void) {
   expect(read[0] == rank && read[1] == 7, "other data were read");
 }
 
+/* A step reads ahead beside its halo, and is cut. */
+static void read_in_a_voided_step(void) {
+  MPI_File file = MPI_FILE_NULL;
+  MPI_Datatype strided = MPI_DATATYPE_NULL;
+  MPI_Request requests[2];
+  enum { PIECES = 10000 };
+  MPI_File_open(comms[0], "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  MPI_File_set_size(file, (MPI_Offset)sizeof cells);
+  MPI_Type_vector(PIECES, 1, 2, MPI_INT, &strided);
+  MPI_Type_commit(&strided);
+  MPI_File_set_view(file, 0, MPI_INT, strided, "native", MPI_INFO_NULL);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  MPI_File_iread_at_all(file, 0, cells, PIECES, MPI_INT, &requests[0]);
+  MPI_Irecv(&cells[PIECES], 1, MPI_INT, 0, 0, comms[0], &requests[1]);
+  MPIX_Comm_revoke(comms[0]);
+  EXPECT_TO(1, MPI_Waitall(2, requests, MPI_STATUSES_IGNORE));
+  rebuild();
+  cells[PIECES - 1] = 7;
+  if (requests[0] != MPI_REQUEST_NULL) MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+  expect(cells[PIECES - 1] == 7, "a voided read has overwritten what was restored");
+}
+
+static int count_deletion(MPI_Comm comm, int key, void* count, void* state) {
+  (void)comm, (void)key, (void)state;
+  ++*(int*)count;
+  return MPI_SUCCESS;
+}
+
+static void hook_across_a_rebuild(void) {
+  static int deletions;
+  int key = 0;
+  MPI_Comm_create_keyval(MPI_COMM_DUP_FN, count_deletion, &key, NULL);
+  MPI_Comm_set_attr(MPI_COMM_SELF, key, &deletions);
+  rebuild();
+  expect(deletions == 0, "a rebuild has run a hook of MPI_Finalize");
+}
+
 static void scratch_file(void) {
   MPI_File file = MPI_FILE_NULL;
   MPI_File_open(comms[0], "data", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE,
@@ -332,16 +369,11 @@ static void writes_behind_a_lock(void) {
 
 /* Rank 0 dies, and rank 2 waits for what no revocation ends. */
 static void stuck_beside_a_death(void) {
-  MPI_Comm pair = MPI_COMM_NULL;
-  MPI_Win window = MPI_WIN_NULL;
-  void* base = NULL;
-  MPI_Comm_split(comms[0], rank / 2, 0, &pair);
-  MPI_Win_allocate_shared(1, 1, MPI_INFO_NULL, pair, (void*)&base, &window);
-  if (rank == 3) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
-  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  int (*poll)(void) = NULL; /* with which Open MPI's own waits spin */
+  *(void**)&poll = dlsym(RTLD_DEFAULT, "opal_progress");
   if (rank == 0) raise(SIGKILL);
   if (rank == 1) pause(); /* it goes with its node, so its rebuild would fail */
-  if (rank == 2) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
+  while (rank == 2) poll();
   rebuild();
 }
 
@@ -357,6 +389,8 @@ static void perform(const char* play) {
   if (strcmp(play, "own_file_without_room") == 0) own_file_in_want(0);
   if (strcmp(play, "own_file_without_resources") == 0) own_file_in_want(1);
   if (strcmp(play, "file_of_longs") == 0) file_of_longs();
+  if (strcmp(play, "voided_read") == 0) read_in_a_voided_step();
+  if (strcmp(play, "hook") == 0) hook_across_a_rebuild();
   if (strcmp(play, "scratch_file") == 0) scratch_file();
   if (strcmp(play, "close") == 0) close_without_a_rank();
   if (strcmp(play, "short_sends") == 0) short_sends_after_the_revocation();

@@ -22,17 +22,43 @@ static int poll_window(MPI_Win window) {
   return error;
 }
 
+/* For a flag that nobody sets. */
+static void spin_on_window(MPI_Win window, const char* call) {
+  int flag = 0;
+  while (strcmp(call, "sync") == 0 && !MPI_Win_sync(window)) continue;
+  while (strcmp(call, "flush") == 0 &&
+         !MPI_Fetch_and_op(NULL, &flag, MPI_INT, 2, 0, MPI_NO_OP, window) &&
+         !MPI_Win_flush(2, window))
+    continue;
+}
+
+/* As a program's last acts, where an error is fatal. */
+static void tidy_up_shared_window(void) {
+  MPI_Win window = MPI_WIN_NULL;
+  void* base = NULL;
+  MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, comms[0], (void*)&base, &window);
+  MPI_Win_lock_all(0, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL); /* or a rebuild could cut a slower rank's making */
+  rebuild();
+  EXPECT_TO(0, MPI_Win_sync(window) || MPI_Win_flush_all(window) || MPI_Win_unlock_all(window) ||
+                   MPI_Win_free(&window));
+}
+
 /* Rank 2 waits for rank 0 in that call, and rank 0 dies or rebuilds. */
-static void deserted_epoch(const char* call, int dies) {
+static void deserted_epoch(const char* call, int dies, int is_shared) {
   MPI_Win window = MPI_WIN_NULL;
   MPI_Group all = MPI_GROUP_NULL;
   MPI_Group first = MPI_GROUP_NULL;
-  MPI_Win_create(cells, sizeof cells, 1, MPI_INFO_NULL, comms[0], &window);
+  void* base = NULL;
+  if (is_shared) MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, comms[0], (void*)&base, &window);
+  if (!is_shared) MPI_Win_create(cells, sizeof cells, 1, MPI_INFO_NULL, comms[0], &window);
   MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
   MPI_Comm_group(comms[0], &all);
   MPI_Group_incl(all, 1, (int[]){0}, &first);
   const int locks = strncmp(call, "lock", 4) == 0;
-  if (rank == 2 && !locks) MPI_Win_post(first, 0, window);
+  const int spins = strcmp(call, "sync") == 0 || strcmp(call, "flush") == 0;
+  if (rank == 2 && spins) MPI_Win_lock_all(0, window);
+  if (rank == 2 && !locks && !spins) MPI_Win_post(first, 0, window);
   if (rank == 0 && locks) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, window);
   pset_meet(me, whole, 0, PSET_FOREVER, NULL);
   if (rank == 0 && dies) raise(SIGKILL);
@@ -43,6 +69,8 @@ static void deserted_epoch(const char* call, int dies) {
     if (strcmp(call, "start") == 0) EXPECT_TO(1, MPI_Win_start(first, 0, window));
     if (strcmp(call, "lock") == 0) EXPECT_TO(1, MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, window));
     if (strcmp(call, "lock_shared") == 0) EXPECT_TO(1, MPI_Win_lock(MPI_LOCK_SHARED, 2, 0, window));
+    if (strcmp(call, "lock_all") == 0) EXPECT_TO(1, MPI_Win_lock_all(0, window));
+    if (spins) spin_on_window(window, call);
     MPI_Win_free(&window);
   }
   rebuild();
@@ -156,6 +184,24 @@ static void free_after_a_cut(void) {
   rebuild();
 }
 
+/* Rank 3 leaves before it has answered a read by its neighbour. */
+static void read_from_a_leaver(void) {
+  static int got[CELLS];
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Win_create(cells, sizeof cells, sizeof *cells, MPI_INFO_NULL, comms[0], &window);
+  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+  MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == 3) pset_mpi_close(mpi); /* so that no thread polls */
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == 2) MPI_Get(got, CELLS, MPI_INT, 3, 0, CELLS, MPI_INT, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == 3) exit(pset_leave(me, PSET_FOREVER) != PSET_OK);
+  if (rank == 2) EXPECT_TO(1, MPI_Win_flush(3, window));
+  if (rank == 2) dprintf(1, "the read has ended\n");
+  pause();
+}
+
 static int note_deletion(MPI_Win window, int key, void* deleted, void* state) {
   (void)window, (void)key, (void)state;
   *(int*)deleted = 1;
@@ -252,8 +298,12 @@ static void windows_amid_versions(void) {
 }
 
 static void perform(const char* play) {
-  if (strncmp(play, "epoch_", 6) == 0 && pset_set_version(whole) == 1) deserted_epoch(play + 6, 1);
-  if (strncmp(play, "version_in_", 11) == 0) deserted_epoch(play + 11, 0);
+  if (strncmp(play, "epoch_", 6) == 0 && pset_set_version(whole) == 1)
+    deserted_epoch(play + 6, 1, 0);
+  if (strncmp(play, "version_in_", 11) == 0) deserted_epoch(play + 11, 0, 0);
+  if (strncmp(play, "shared_", 7) == 0) deserted_epoch(play + 7, 0, 1);
+  if (strcmp(play, "leaver") == 0) read_from_a_leaver();
+  if (strcmp(play, "tidy_up") == 0) tidy_up_shared_window();
   if (strcmp(play, "contended_lock") == 0 && pset_set_version(whole) == 1) contended_lock();
   if (strcmp(play, "slow_transfer") == 0) slow_transfer();
   if (strcmp(play, "cut") == 0) {

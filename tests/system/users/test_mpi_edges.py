@@ -60,6 +60,14 @@ def test_no_write_to_a_ranks_own_file_succeeds_in_part(lack):
     play(f"own_file_without_{lack}")
 
 
+def test_a_failed_mpi_waitall_leaves_no_read_of_a_file_open():
+    play("voided_read")
+
+
+def test_a_rebuild_runs_no_callback_of_an_attribute_of_mpi_comm_self():
+    play("hook")
+
+
 def test_a_write_is_judged_by_its_size_in_the_files_representation():
     play("file_of_longs")
 
@@ -158,9 +166,18 @@ def test_a_death_interrupts_a_wait_for_a_windows_epoch(call):
     play_on_window(f"epoch_{call}", slots=2)
 
 
-@pytest.mark.parametrize("call", ["wait", "test", "start", "lock", "lock_shared"])
+@pytest.mark.parametrize("call", ["wait", "test", "start", "lock", "lock_shared", "sync"])
 def test_a_new_version_interrupts_a_wait_for_a_windows_epoch(call):
     play_on_window(f"version_in_{call}", slots=2)
+
+
+@pytest.mark.parametrize("call", ["wait", "test", "start", "lock", "lock_all", "sync", "flush"])
+def test_a_new_version_interrupts_a_wait_on_a_shared_window(call):
+    play_on_window(f"shared_{call}", slots=6)
+
+
+def test_a_shared_window_can_be_closed_after_the_revocation():
+    play_on_window("tidy_up", slots=6)
 
 
 def test_a_death_interrupts_a_long_wait_for_a_windows_lock(monkeypatch):
@@ -184,6 +201,15 @@ def test_a_window_can_be_freed_after_a_death_has_cut_a_long_read(monkeypatch):
 
 def test_a_poll_beside_the_close_of_a_connection_with_long_reads_hangs_no_rank():
     play("cut", 1, "mpi-window-plays", ["env", f"LD_PRELOAD={BIN.parent / 'lib/libslow_close.so'}"])
+
+
+@pytest.mark.xfail(reason="only a closed TCP connection ends a transfer",
+                   match="Failed: pset: this rank makes way for a spare")
+def test_a_read_from_the_window_of_a_neighbour_that_has_left_ends():
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        job.start([BIN / "mpi-window-plays", "leaver"], 6, mpi_job.SMALL_LAYOUT)
+        job.await_lines("^the read has ended", unless="WRONG|Signal:|makes way")
 
 
 def test_a_freed_window_outlasts_the_rebuild_of_another_handle():
