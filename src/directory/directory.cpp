@@ -210,7 +210,10 @@ Result<> Directory::apply_controls(const Change& change) {
     if (!layout_.sets.empty()) slot_counts_[node] = count;
   }
   if (change.input) input_ = change.input;
-  if (change.in_memory && change.in_memory->follows(in_memory_)) in_memory_ = change.in_memory;
+  if (change.in_memory && change.in_memory->follows(in_memory_)) {
+    in_memory_ = change.in_memory;
+    if (in_memory_->fate == MemoryCheckpoint::Fate::kLost) checkpoint_ = on_disk_;
+  }
   for (const auto& [address, node] : change.keepers) keepers_[node] = address;
   if (!change.drain) return {};
   const Drain& drain = *change.drain;

@@ -99,6 +99,7 @@ def test_when_both_copies_go_all_ranks_fall_back_to_disk_and_the_log_says_why(st
     assert job.next_world() == 6 * [("none/7", "")]
     why = "without checkpoint 10 in memory: no live node has a sound copy for ranks 0-1"
     eventually(lambda: why in job.cluster.pset("log").stdout)
+    eventually(lambda: job.cluster.status(2)["world"]["checkpoint"] == 7)
     job.cluster.pset("report", "--output", page := job.cluster.folder / "report.html")
     assert why + "; further work lost" in page.read_text()
 
