@@ -9,4 +9,5 @@
   The supervisor takes it as it takes an end note.
 - **Test.** `test_a_launcher_learns_the_status_from_a_daemon_that_is_back_empty`, seen to fail
   without the fix.
+  `test_a_task_learns_the_end_from_a_daemon_that_is_back_empty` shows the same for `pset task`.
 - **Cost.** None. A daemon that is back after all its peers have gone still has no status to tell.

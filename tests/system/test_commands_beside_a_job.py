@@ -3,10 +3,11 @@
 import shutil
 import signal
 import subprocess
+import time
 
 import by_hand
 import pytest
-from harness import BIN, PATIENCE_S
+from harness import BIN, PATIENCE_S, eventually
 
 BANNER = b"pset admin "
 
@@ -72,6 +73,26 @@ def test_a_watch_beside_a_frozen_daemon_lasts_as_long_as_the_others(make_cluster
     with pytest.raises(subprocess.TimeoutExpired):
         watch.wait(3)
     job.kill(1, 2)
+    assert "may have ended" in watch.communicate(timeout=PATIENCE_S)[1] and watch.returncode == 1
+
+
+def test_a_watch_beside_a_frozen_daemon_outlasts_the_replacement_of_the_others(make_cluster):
+    job = by_hand.Job(make_cluster(), [1, 2, 3]).begin()
+    assert job.pset(1, "publish", "create", "ice", "none").returncode == 0
+    watch = job.cluster.start([BIN / "pset", "watch", "--dir", job.dir(1), "--patience=2s"],
+                              env=job.env, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert watch.stdout.readline()
+    job.daemons[1].send_signal(signal.SIGSTOP)
+    for node in 4, 5, 6:
+        job.start(node)
+        job.await_standing(node)
+    time.sleep(2)
+    for node in 2, 3:
+        eventually(lambda node=node: job.pset(4, "retire", by_hand.host(node)).returncode == 0)
+        job.kill(node)
+    with pytest.raises(subprocess.TimeoutExpired):
+        watch.wait(6)
+    job.kill(4, 5, 6)
     assert "may have ended" in watch.communicate(timeout=PATIENCE_S)[1] and watch.returncode == 1
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import pset
 import pytest
 from by_hand import Job
-from harness import PATIENCE_S, eventually, run_pset
+from harness import BIN, PATIENCE_S, eventually, run_pset
 
 BEYOND_THE_HANDOVER_S = 6
 
@@ -298,3 +298,18 @@ def test_a_process_that_is_long_before_its_refused_daemon_leaves_the_job_of_that
     assert_still_waits(rank)
     assert second.spawn(1).wait() == 1
     rank.wait(2)
+
+
+@pytest.mark.parametrize("status", [0, 7])
+def test_a_task_learns_the_end_from_a_daemon_that_is_back_empty(make_cluster, status):
+    job = begin(make_cluster(), 1, 2, 3)
+    task = job.start_rank(3, 5, [BIN / "pset", "task", "--grace=1s", "sh", "-c",
+                                 "echo began; exec sleep 600"], stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE)
+    assert task.stdout.readline()
+    job.kill(3)
+    shutil.rmtree(job.dir(3))
+    assert job.pset(1, "end", f"--status={status}").returncode == 0
+    eventually((job.dir(1) / "_pset.ended").exists)
+    job.spawn(3)
+    assert "outlived the job" in task.communicate(timeout=10)[1]

@@ -7,6 +7,7 @@
 #include "cli/commands/empty_watch.hpp"
 #include "cli/commands/get.hpp"
 #include "cli/daemons.hpp"
+#include "cli/history/remote_log.hpp"
 #include "cli/observer.hpp"
 #include "cli/which_run.hpp"
 #include "cli/words.hpp"
@@ -120,9 +121,14 @@ class Patience {
     }
     if (!status) lost = paused_ ? others_->look(listing_).lost : status.error();
     if (status && !status->in_touch) lost = others_->look(*status).lost;
+    if (status && status->in_touch) {
+      remote_.reset();
+    } else if ((status || paused_) && others_have_a_quorum()) {
+      lost.reset();
+    }
     const Time now = current_time();
     const Duration step =
-        std::min<Duration>(now - std::exchange(looked_, now), kStep + kQuickAnswer);
+        std::min<Duration>(now - std::exchange(looked_, now), kStep + 2 * kQuickAnswer);
     lost_for_ = lost ? lost_for_ + step : Duration();
     if (lost && lost_for_ >= limit_) throw Failure(*lost);
   }
@@ -133,10 +139,23 @@ class Patience {
     others_ = std::make_unique<EmptyWatch>(dir_, Duration(), kStep);
   }
 
+  // They may have replaced all the nodes that this one knows of.
+  bool others_have_a_quorum() try {
+    if (!remote_) {
+      remote_.emplace(must(find_job_note(dir_)), listing_.job, hosts_in(listing_),
+                      listing_.applied);
+    }
+    std::ignore = remote_->watch(kQuickAnswer);
+    return remote_->has_heard_a_quorum();
+  } catch (const Failure&) {
+    return false;  // this node's address, or the key file, may be back at the next look
+  }
+
   std::filesystem::path dir_;
   Duration limit_;
   admin::Status listing_;  // kept, since a paused daemon can't name the others
   std::unique_ptr<EmptyWatch> others_;
+  std::optional<RemoteLog> remote_;
   bool paused_ = false;
   Time looked_ = current_time();
   Duration lost_for_{};

@@ -56,6 +56,7 @@ struct Sight {
   std::optional<End> end;
   std::optional<Error> lost;  // why no daemon is left, not even a paused one
   Stall stall;
+  bool is_searching = false;  // a daemon may yet show
 };
 
 // The final status waits for every rank, so a rank's own script must not wait for that.
@@ -120,10 +121,10 @@ class ClusterWatch {
   explicit ClusterWatch(fs::path dir) : dir_(std::move(dir)) {}
 
   // As await_successor() does for a daemon's directory.
-  void await_next_run(Duration patience) {
+  void await_next_run(const FirstLook& first_look, Duration patience) {
     if (patience == Duration::zero()) return;
     const std::optional<JobIdentity> first = run_in(dir_);
-    if (!look().end) return;
+    if (!look().end || !first_look.is_end_older()) return;
     announce_wait_for_successor(dir_, patience);
     for (Duration waited{};;) {
       const Time before = current_time();
@@ -363,11 +364,11 @@ class NodeWatch {
     // This node has missed that end, but it is older than this command all the same.
     const bool is_meant = meant_ != JobId() || sure_at_ == Time() || remote_->was_in_time() ||
                           patience_ == Duration::zero() || is_part_of_a_rank(run());
-    if (remote_->end() && !is_meant) {
-      std::this_thread::sleep_for(kLookInterval);
+    if (remote_->end() && !is_meant)
       return {.lost = Error{PSET_CONFLICT, no_new_run(dir_, run()).what()}};
-    }
-    return {remote_->end(), alive ? std::nullopt : lost};
+    return {.end = remote_->end(),
+            .lost = alive ? std::nullopt : lost,
+            .is_searching = remote_->has_open_calls()};
   }
 
   fs::path dir_;
@@ -410,6 +411,7 @@ int wait(const Context& context, const WaitOptions& options) {
                                      : std::min(options.patience, options.timeout);
   await_directory(context.dir, for_the_start);
   require_own_folder(context.dir);
+  const FirstLook first_look(context.dir);
   const auto is_cluster = [&] { return daemon_directories(context.dir)[0] != context.dir; };
   bool cluster = is_cluster();
   if (cluster) must(check_uncontested(context.dir, JobClaim::from_environment()));
@@ -420,7 +422,8 @@ int wait(const Context& context, const WaitOptions& options) {
     claim_run(id);
     await_run(context.dir, id, for_the_start);
   } else if (!in_rank && !is_shelved(context.dir)) {
-    cluster ? nodes.await_next_run(for_the_start) : await_successor(context.dir, for_the_start);
+    cluster ? nodes.await_next_run(first_look, for_the_start)
+            : await_successor(context.dir, first_look, for_the_start);
   }
   NodeWatch node(context.dir, options.patience, id);
   const Time start = current_time();
@@ -442,7 +445,8 @@ int wait(const Context& context, const WaitOptions& options) {
     const Duration spent = std::min(current_time() - before, kLongestLook);
     const Duration searched = lost_for < kFirstLooks ? std::min(spent, kLookInterval) : spent;
     lost_for = sight.lost ? lost_for + searched : Duration();
-    if (sight.lost && lost_for >= options.patience) throw Failure(*sight.lost);
+    const bool may_show = sight.is_searching && lost_for < kFirstLooks;
+    if (sight.lost && lost_for >= options.patience && !may_show) throw Failure(*sight.lost);
     if (lost_for > kHandoverTime && !std::exchange(told, true)) {
       progress(fmt::format("{}; waiting up to {}", sight.lost->message,
                            format_duration(options.patience)));

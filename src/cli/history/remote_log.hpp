@@ -27,7 +27,13 @@ class RemoteLog final : private Transport::Receiver {
   [[nodiscard]] bool watch(Duration time);
   [[nodiscard]] const std::optional<End>& end() const { return end_; }
   [[nodiscard]] bool has_job() const { return job_ != JobId(); }
-  // Whether it has seen the job before its end.
+  // Whether it has yet to call a peer, or a call is neither answered nor refused.
+  [[nodiscard]] bool has_open_calls() const {
+    return turn_ < peers_.size() || !unanswered_.empty();
+  }
+  // Whether a daemon that hears a quorum has answered in the last watch().
+  [[nodiscard]] bool has_heard_a_quorum() const { return heard_a_quorum_; }
+  // Whether it, or a daemon, has seen the job at work since this command began.
   [[nodiscard]] bool was_in_time() const { return was_in_time_; }
 
  private:
@@ -37,6 +43,9 @@ class RemoteLog final : private Transport::Receiver {
   void on_bad_input(Address /*from*/, const Error& /*error*/) override {}
 
   void ask(Time now, Address peer);
+  void inquire(Time now, Address peer);
+  void note_answer(Time now, Address from);
+  void take_end(JobId job, const InquiryAnswer& answer);
   void seek_job(Time now, Address from, JobId job, const Pong& pong);
   void learn(const Entry& entry);
   void learn(Time now, Address from, const SnapshotPart& part);
@@ -48,9 +57,11 @@ class RemoteLog final : private Transport::Receiver {
   JobId job_;
   std::vector<Address> peers_;
   std::set<Address> seen_empty_;
+  std::set<Address> followed_;  // they send the end even while this command is paused
   uint64_t turn_ = 0;
   std::map<Address, Time> unanswered_;  // since when
   bool answered_ = false;
+  bool heard_a_quorum_ = false;
   bool was_in_time_ = false;
   Index known_;
   SnapshotFetch snapshot_;
