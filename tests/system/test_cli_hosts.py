@@ -64,6 +64,12 @@ def test_a_rack_whose_name_is_a_number_is_written_so_that_it_is_read_again():
     assert run_pset("hosts", "--file", "/dev/stdin", input="n1 rack=4\n").stdout == "n1 rack=4\n"
 
 
+@pytest.mark.parametrize("rack", ["row1//a", "slots=2", "address=n2", "row[1"])
+def test_a_rack_that_a_hosts_file_would_misread_is_refused(rack):
+    result = hosts("n1", racks=f"n1 {rack}\n")
+    assert result.returncode == 2 and "can't be a rack's name" in result.stderr
+
+
 def test_a_host_with_no_rack_is_kept_and_reported():
     result = hosts("nid001,login", "--json", racks=RACK_FILE)
     assert json.loads(result.stdout)["hosts"] == [

@@ -76,11 +76,19 @@ void read_lines(const fs::path& path, const Visitor& visit, int depth = 0) {
   }
 }
 
+// In a hosts file, "//" begins a comment, a bracket joins words, and "=" makes one a setting.
+void require_readable(const std::string& rack) {
+  const Result<HostList> read = parse_hosts_file("host rack=" + rack + " address=a", "");
+  if (rack.find('=') != std::string::npos || !read || read->front().rack != rack)
+    throw Failure(PSET_BAD_ARGUMENT, "{:?} can't be a rack's name in a hosts file", rack);
+}
+
 }  // namespace
 
 ByHost read_racks(const std::string& path) {
   ByHost racks;
   const auto add = [&](const std::string& hosts, const std::string& rack) {
+    if (!hosts.empty()) require_readable(rack);
     for (const std::string& host : must(expand_hosts(hosts))) racks.emplace(lowered(host), rack);
   };
   read_lines(path, [&](const Line& line) {
