@@ -80,6 +80,7 @@ auto& closing = lasting<std::unordered_multiset<Connection*>>();  // `socket` ma
 auto& disconnected = lasting<std::vector<Connection*>>();
 auto& of_failed_ranks = lasting<std::unordered_set<Connection*>>();
 std::atomic<uint64_t> fragments_in = 0;
+std::atomic<void (*)()> fragment_hook = +[] {};
 std::atomic<Fragment::Callback> queue_next_part = nullptr;  // Open MPI's, of a put or get
 thread_local const void* last_closed = nullptr;
 thread_local const void* sending_to = nullptr;  // an endpoint
@@ -121,6 +122,8 @@ void continue_unless_failed(void* transport, void* endpoint, void* fragment, int
 }  // namespace
 
 uint64_t fragments_received() { return fragments_in; }
+
+void call_after_each_fragment(void (*hook)()) { fragment_hook = hook; }
 
 void doubt_silent_connections(const std::vector<int>& members) {
   const std::scoped_lock lock(mutex);
@@ -291,8 +294,10 @@ bool mca_btl_tcp_frag_send(void* fragment, int socket) {
 bool mca_btl_tcp_frag_recv(void* fragment, int socket) {
   static const auto read = original(mca_btl_tcp_frag_recv, __func__);
   const bool is_whole = read(fragment, socket);
-  if (is_whole) ++fragments_in;
-  return is_whole;
+  if (!is_whole) return false;
+  ++fragments_in;
+  fragment_hook.load()();
+  return true;
 }
 
 void mca_btl_tcp_endpoint_close(void* endpoint) {

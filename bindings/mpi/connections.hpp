@@ -21,6 +21,8 @@ void free_closed_connections();
 
 // Over TCP. Nothing else shows that a long one-sided transfer is moving.
 uint64_t fragments_received();
+// From now on `hook` runs after each of those, on the thread that has taken it in.
+void call_after_each_fragment(void (*hook)());
 
 // These ranks have just met with us, so they live, and their nodes and ours are on the network. A
 // connection to one of them that is silent now, and stays so at TCP's next try, is therefore

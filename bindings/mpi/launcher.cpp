@@ -98,6 +98,8 @@ std::optional<Timeout> silence_limit() {
   return limit == Timeout() ? std::nullopt : std::optional(limit);
 }
 
+void report_moving_transfer() { board->ranks[position].rebuilds += 2; }
+
 bool has_lost_files() {
   struct stat status {};
   return ::fstat(folder, &status) == 0 && status.st_nlink == 0;

@@ -32,6 +32,8 @@ class Whereabouts {
 
 // For how long a connection to a member may go unanswered. Nothing while evictions are held.
 std::optional<Timeout> silence_limit();
+// The rank can't come to its rebuild yet, since a transfer that it waits for is still moving.
+void report_moving_transfer();
 // Whether the node's files in /dev/shm have been removed since this rank began.
 bool has_lost_files();
 

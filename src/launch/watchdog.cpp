@@ -56,6 +56,7 @@ void Watchdog::count_time(Time now, const SupervisorLink& daemon, bool held_up) 
     clock_.pass(counted, could_run);
     if (could_run && !notice.world.current) awaited_for_ += counted;
   }
+  if (plan_.in_place && !notice.world.current && has_transfer_moved()) awaited_for_ = {};
   if (signs_.take(now, output_)) {
     clock_.note_own_progress();
     if (!notice.world.restart_asked) awaited_for_ = {};
@@ -63,6 +64,15 @@ void Watchdog::count_time(Time now, const SupervisorLink& daemon, bool held_up) 
   }
   if (std::exchange(reports_, notice.world.reports) < notice.world.reports)
     clock_.note_report({.quiet = notice.world.quiet, .paused = notice.world.paused});
+}
+
+bool Watchdog::has_transfer_moved() {
+  uint64_t marks = 0;
+  for (const LocalRank& rank : world_.local) {
+    const size_t position = position_of(rank);
+    if (signs_.is_at_work(position)) marks += plan_.board->ranks[position].rebuilds;
+  }
+  return std::exchange(transfer_marks_, marks) < marks;
 }
 
 void Watchdog::report(const WorldState& state) {

@@ -26,6 +26,8 @@ class Watchdog {
 
  private:
   void count_time(Time now, const SupervisorLink& daemon, bool held_up);
+  // In place: whether a rank that has yet to come is held by a transfer that has moved on.
+  [[nodiscard]] bool has_transfer_moved();
   void report(const WorldState& state);
   // True once every node has, or has had the time to.
   [[nodiscard]] bool inspect(Time now, const WorldState& state);
@@ -44,6 +46,7 @@ class Watchdog {
   uint32_t nodes_;
   HangClock clock_;
   Duration awaited_for_{};  // in place: of running time, since the world's end
+  uint64_t transfer_marks_ = 0;
   Time counted_;
   uint64_t output_bytes_ = 0;  // then
   uint64_t reports_ = 0;

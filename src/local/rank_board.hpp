@@ -18,8 +18,8 @@ struct HeldPlace {
 struct RankEntry {
   // It has been given communicators, and has not come to rebuild since.
   std::atomic<bool> at_work;
-  // It is odd while the rank owes no rebuild: it is in one, or its last has succeeded, or it has
-  // closed its handle. Each call that fails changes it. It is 0 if the rank can't reach this.
+  // Odd while the rank owes no rebuild: it is in one, its last has succeeded, or it has closed its
+  // handle. A failed call changes it, as does data for a revoked call. 0 if it can't reach this.
   std::atomic<uint64_t> rebuilds;
   std::array<HeldPlace, 64> places;  // one for each open handle
 };

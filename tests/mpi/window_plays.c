@@ -169,6 +169,24 @@ static void slow_transfer(void) {
   rebuild();
 }
 
+/* The origin waits for reads that take longer than a process timeout. */
+static void slow_read(void) {
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Win_create(cells, sizeof cells, sizeof *cells, MPI_INFO_NULL, comms[0], &window);
+  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+  MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == ORIGIN) {
+    slow_until = MPI_Wtime() + 10;
+    for (int get = 0; get < 100; ++get)
+      MPI_Get(cells, CELLS, MPI_INT, TARGET, 0, CELLS, MPI_INT, window);
+    dprintf(1, "reading\n");
+    MPI_Win_flush(TARGET, window);
+  }
+  MPI_Barrier(comms[0]);
+  rebuild();
+}
+
 /* The target dies amid long reads, and all free the window. */
 static void free_after_a_cut(void) {
   MPI_Win window = MPI_WIN_NULL;
@@ -303,6 +321,7 @@ static void perform(const char* play) {
   if (strncmp(play, "version_in_", 11) == 0) deserted_epoch(play + 11, 0, 0);
   if (strncmp(play, "shared_", 7) == 0) deserted_epoch(play + 7, 0, 1);
   if (strcmp(play, "leaver") == 0) read_from_a_leaver();
+  if (strcmp(play, "slow_read") == 0) slow_read();
   if (strcmp(play, "tidy_up") == 0) tidy_up_shared_window();
   if (strcmp(play, "contended_lock") == 0 && pset_set_version(whole) == 1) contended_lock();
   if (strcmp(play, "slow_transfer") == 0) slow_transfer();

@@ -193,6 +193,16 @@ def test_a_slow_transfer_to_a_window_costs_no_rank_at_a_rebuild():
     play_on_window("slow_transfer", slots=1)
 
 
+def test_a_restart_amid_a_slow_read_of_a_window_costs_no_rank():
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        job.start([BIN / "mpi-window-plays", "slow_read"], 6, mpi_job.SMALL_LAYOUT, slots=1,
+                  init=["--process-timeout", "3s"])
+        job.await_lines("^reading")
+        job.pset("restart").check_returncode()
+        job.await_lines("^done", 6, unless="WRONG|Signal:|makes way|hung")
+
+
 def test_a_window_can_be_freed_after_a_death_has_cut_a_long_read(monkeypatch):
     # These spoil all memory that is freed.
     monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0:glibc.malloc.perturb=165")
