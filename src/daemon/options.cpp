@@ -196,6 +196,9 @@ Result<> interpret_hosts(const Flags& flags, DaemonOptions& options) {
   const Result<HostList> list = read_hosts(flags, port);
   if (!list) return tl::unexpected(list.error());
   options.job.hosts = digest_of(*list);
+  // A job is known by its list, and up to release 0.5.0 one could begin with such names.
+  if (Result<> plain = check_names(*list); !plain && !recall_hosts(flags.dir, options.job))
+    return plain;
   Result<ResolvedHosts> resolved = locate_hosts(flags, *list, options.job);
   if (!resolved) return tl::unexpected(resolved.error());
   options.hosts = std::exchange(resolved->hosts, {});

@@ -23,6 +23,9 @@ constexpr size_t kUsualParts = 4;
 
 auto too_many() { return fail(PSET_BAD_ARGUMENT, "there are more than {} hosts", kMaxHosts); }
 auto too_long() { return fail(PSET_BAD_ARGUMENT, "a name is longer than {} bytes", kMaxNameBytes); }
+auto no_name(std::string_view text) {
+  return fail(PSET_BAD_ARGUMENT, "{:?} is not a host's name", text);
+}
 
 bool is_ipv6(std::string_view text) { return std::ranges::count(text, ':') > 1; }
 auto no_ipv6(std::string_view text) {
@@ -120,7 +123,7 @@ std::string place_of(const ListedHost& host) {
 
 // Quotes, semicolons and byte order marks come from spreadsheets, and from files that were joined.
 bool may_be_in_a_name(char letter) {
-  return letter > ' ' && letter <= '~' && std::string_view("/;\"'").find(letter) == kNowhere;
+  return letter > ' ' && letter <= '~' && std::string_view(";\"'").find(letter) == kNowhere;
 }
 
 // Ports below this need privileges, and MPICH writes a number of processes in the same place.
@@ -307,8 +310,8 @@ Result<ListedHost> parse_host(std::string_view text, uint16_t default_port) {
   text.remove_prefix(text.rfind('@') + 1);  // Open MPI's USER@HOST
   const std::string host(text.substr(0, text.find(':')));
   if (host.empty() || host.starts_with('^') || written.starts_with('^') ||
-      !std::ranges::all_of(written, may_be_in_a_name)) {
-    return fail(PSET_BAD_ARGUMENT, "{:?} is not a host's name", written);
+      written.find('/') != kNowhere) {
+    return no_name(written);
   }
   if (host == text) return ListedHost{host, host, default_port, host};
   const auto number = parse_number(text.substr(host.size() + 1));
@@ -317,6 +320,13 @@ Result<ListedHost> parse_host(std::string_view text, uint16_t default_port) {
   }
   if (*number < kLowestPort) return ListedHost{host, host, default_port, host};
   return ListedHost{std::string(text), host, static_cast<uint16_t>(*number), host};
+}
+
+Result<> check_names(const HostList& hosts) {
+  for (const ListedHost& host : hosts) {
+    if (!std::ranges::all_of(host.name, may_be_in_a_name)) return no_name(host.name);
+  }
+  return {};
 }
 
 bool same_place(const ListedHost& one, const ListedHost& other) {

@@ -31,6 +31,9 @@ using HostList = std::vector<ListedHost>;
 [[nodiscard]] Result<ListedHost> parse_host(std::string_view text,
                                             uint16_t default_port = kDefaultPort);
 
+// Refuses a name with what a spreadsheet or the joining of files has added.
+[[nodiscard]] Result<> check_names(const HostList& hosts);
+
 // Whether host and port are the same.
 [[nodiscard]] bool same_place(const ListedHost& one, const ListedHost& other);
 // Of the hosts and ports in order. It stays the same whatever becomes of their names' addresses.

@@ -1,9 +1,11 @@
 """pset hosts"""
 
 import json
+import shutil
 
 import pytest
-from harness import run_pset
+from by_hand import Job
+from harness import PATIENCE_S, ROOT, run_pset
 
 RACK_FILE = "\ufeff# the site\r\nnid[001-002]  a\r\n\r\nnid003,nid[004-900]\tb # new\r\n"
 TOPOLOGY_CONF = """switchname=a nodes=nid[001-002]
@@ -103,3 +105,15 @@ def test_no_line_of_addresses_is_passed_over_in_silence():
     assert "for any of these hosts" in with_addresses("127.0.0.5 n1\n").stderr
     twice = with_addresses("n1 127.0.0.5\nn1 127.0.0.6\n")
     assert twice.returncode == 2 and ":2: n1 has the address 127.0.0.5" in twice.stderr
+
+
+def test_only_a_job_that_began_with_such_a_name_may_keep_it(make_cluster):
+    """The log is by psetd at commit 7c1086e. It must never be remade."""
+    job = Job(make_cluster(), [1], PSET_JOB="run7")
+    job.hosts = "127.0.1.1\n127.0.1.2\n\ufeff127.0.1.3\n"
+    assert job.spawn(1, listen="127.0.1.1").wait(PATIENCE_S) == 2
+    assert "is not a host's name" in job.messages(1)
+    job.dir(1).mkdir(0o700)
+    shutil.copy(ROOT / "tests/system/format_6_joined_hosts_log.bin", job.dir(1) / "log")
+    job.start(1, listen="127.0.1.1")
+    assert job.status(1)["job"] == "3b516c8b8d297d9d"

@@ -78,6 +78,7 @@ std::string render(const Json& result) {
 
 int hosts(const Context& context, const HostsOptions& options) {
   HostList hosts = read_list(options);
+  must(check_names(hosts));
   if (!options.racks.empty()) add_racks(hosts, options.racks);
   if (!options.addresses.empty()) add_addresses(hosts, options.addresses);
   if (options.resolve) resolve_all(hosts);

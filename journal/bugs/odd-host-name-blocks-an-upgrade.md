@@ -1,0 +1,8 @@
+# A job whose hosts file had a second byte order mark could not be upgraded
+
+- **Found by** a model tester. It was a regression of [the refusal of such names](host-files-misread-in-silence.md).
+- **Showed as** an exit with 2 on the old file. With the mark taken out, every daemon shelved the log as another job's.
+- **Cause.** A job is known by the digest of its list, and no list that was accepted had the old one.
+- **Fix.** `psetd` refuses such a name unless its folder has the log of a job with that list.
+- **Test.** `test_only_a_job_that_began_with_such_a_name_may_keep_it`.
+- **Cost.** The refusal quotes the name, but no longer gives its line. A daemon with an empty folder can't join such a job.
