@@ -161,7 +161,8 @@ void Disk::run_chore() {
     if (ends) std::ignore = shared->folder.claim();
     shared->write ? shared->log->write(*shared->write) : shared->log->inspect();
     if (looks_around) shared->log->scrub();
-    return looks_around ? shared->folder.restore(shared->sockets) : Result<>();
+    return looks_around ? shared->folder.restore(shared->log->stored(), shared->sockets)
+                        : Result<>();
   };
   // A write that moves the base copies the log, and is never quick.
   if (!takeover_ || (shared_->write && shared_->write->snapshot))

@@ -53,12 +53,14 @@ Result<> Folder::keep_notes() {
 
 // Cleaners go by age, and not all respect a lock. An access time in the future keeps them off at no
 // cost, and unlike the sticky bit it lapses once the daemon has gone.
-void Folder::mark_as_used() {
+void Folder::mark_as_used(const StoredLog* log) {
   mark_at_ = std::time(nullptr) + kMarkIntervalSeconds;
   const std::array<timespec, 2> accessed{
       {{.tv_sec = mark_at_ + kMarkIntervalSeconds}, {.tv_nsec = UTIME_OMIT}}};
+  // Another log may have come to its path, and is judged by when it last changed.
+  if (log != nullptr) ::futimens(log->file().descriptor().get(), accessed.data());
   for (const std::string_view name : std::initializer_list<std::string_view>{
-           log_format::kFileName, log_format::kArchiveName, kLockName, kJobNoteName, kTetherFile}) {
+           log_format::kArchiveName, kLockName, kJobNoteName, kTetherFile}) {
     ::utimensat(AT_FDCWD, (path() / name).c_str(), accessed.data(), 0);
   }
 }
@@ -78,21 +80,21 @@ std::optional<Folder::Stamp> Folder::stamp() const {
 }
 
 // Two changes can bear one time, so a stamp is trusted only after a second look.
-Result<> Folder::restore(std::vector<NewSocket>& made) {
+Result<> Folder::restore(const StoredLog* log, std::vector<NewSocket>& made) {
   const std::lock_guard guard(*mutex_);
   if (end_is_noted_) return {};
   const std::optional<Stamp> before = std::exchange(seen_, stamp());
   const bool unchanged = seen_ && seen_ == before;
   if (unchanged && settled_ && std::time(nullptr) < mark_at_ && read_job_note(path())) return {};
-  Result<> remade = remake(made);
+  Result<> remade = remake(log, made);
   settled_ = unchanged && remade;
   return remade;
 }
 
 // A disk without room for the note may still take sockets.
-Result<> Folder::remake(std::vector<NewSocket>& made) {
+Result<> Folder::remake(const StoredLog* log, std::vector<NewSocket>& made) {
   if (Result<> locked = renew(); !locked) return locked;
-  mark_as_used();
+  mark_as_used(log);
   for (Socket& socket : sockets_) {
     if (is_in_place(socket)) continue;
     Result<Descriptor> listener = listen_at(options_->dir, socket.name);

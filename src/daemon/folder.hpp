@@ -11,6 +11,7 @@
 #include "daemon/options.hpp"
 #include "local/end_note.hpp"
 #include "storage/data_directory.hpp"
+#include "storage/stored_log.hpp"
 
 namespace pset {
 
@@ -35,8 +36,8 @@ class Folder {
   // Takes charge of a socket's file that this daemon has just made.
   void adopt_socket(std::string_view name);
   // Claims the directory, shows cleaners that its files are in use, and adds to `made` a listener
-  // for each socket whose file has gone.
-  [[nodiscard]] Result<> restore(std::vector<NewSocket>& made);
+  // for each socket whose file has gone. `log` is the one that the daemon holds, if any.
+  [[nodiscard]] Result<> restore(const StoredLog* log, std::vector<NewSocket>& made);
   // Whether restore() has lately found no change. Its next call then costs little.
   [[nodiscard]] bool is_settled() const { return settled_; }
   // Those that are still this daemon's.
@@ -53,8 +54,8 @@ class Folder {
 
   [[nodiscard]] std::optional<Stamp> stamp() const;
   [[nodiscard]] Result<> renew();
-  [[nodiscard]] Result<> remake(std::vector<NewSocket>& made);
-  void mark_as_used();
+  [[nodiscard]] Result<> remake(const StoredLog* log, std::vector<NewSocket>& made);
+  void mark_as_used(const StoredLog* log);
   [[nodiscard]] Result<> keep_notes();
   [[nodiscard]] bool is_in_place(const Socket& socket) const;
 

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 namespace pset {
 namespace {
 
@@ -14,11 +16,14 @@ bool is_same_log(const StoredLog* known, const StoredLog& found) {
   return found.state().last == last && (last == Index() || found.end().salt == known->end().salt);
 }
 
+// A tool that copies may set the time of the last write back, but not the inode's own.
 std::optional<std::chrono::nanoseconds> last_change_of(const Descriptor& file) {
   struct stat facts {};
   if (::fstat(file.get(), &facts) != 0) return std::nullopt;
-  return std::chrono::seconds(facts.st_mtim.tv_sec) +
-         std::chrono::nanoseconds(facts.st_mtim.tv_nsec);
+  const auto since_1970 = [](timespec time) {
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  };
+  return std::max(since_1970(facts.st_mtim), since_1970(facts.st_ctim));
 }
 
 // By the clock that dates the files there. It takes no room.

@@ -44,6 +44,8 @@ class LogKeeper final : public LogReader {
   [[nodiscard]] std::unique_ptr<StoredLog> clone() const {
     return stored() != nullptr ? stored()->clone() : nullptr;
   }
+  // The log that it holds; null if none.
+  [[nodiscard]] StoredLog* stored() const { return log_ ? &log_->stored() : unopened_.get(); }
   // A clone has found the file damaged.
   void spoil(std::string cause) { spoiled_ = std::move(cause); }
   // Another reader could not get the entries after this one. The next scrub() looks there.
@@ -79,7 +81,6 @@ class LogKeeper final : public LogReader {
   LogKeeper(DurableLog::Options options, ClaimDirectory claim)
       : options_(std::move(options)), claim_(std::move(claim)) {}
 
-  [[nodiscard]] StoredLog* stored() const { return log_ ? &log_->stored() : unopened_.get(); }
   template <class T>
   [[nodiscard]] Result<T> defer_failure(Result<T> read, FileWindow& file);
   [[nodiscard]] Result<> reopen();

@@ -168,6 +168,8 @@ TEST_P(RoomyLog, ABlankDaemonWaitsForTheRestOfACopy) {
     fs::remove(dir_ / "log");
     start();
     scratch_.write("node/log", whole.substr(0, copied));
+    // As an interrupted `rsync --partial` does.
+    fs::last_write_time(dir_ / "log", fs::last_write_time(dir_ / "log") - std::chrono::hours(1));
     for (int look = 0; look < 30; ++look)
       ASSERT_EQ(inspect().failure.value_or(Error{PSET_OK}).status, PSET_SYSTEM_ERROR);
     EXPECT_EQ(scratch_.read("node/log"), whole.substr(0, copied));
