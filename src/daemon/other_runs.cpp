@@ -25,14 +25,20 @@ bool shows_a_run_at_work(const Message& message) {
   return beat != nullptr && beat->log.commit > Index(1);
 }
 
+// That run may be waiting for this very daemon, and no other can get a majority beside it.
+bool shows_a_majority(const Message& message) {
+  const auto* down = std::get_if<Down>(&message.body);
+  const auto* shortfall = down != nullptr ? std::get_if<Shortfall>(&down->wave->question) : nullptr;
+  return shortfall != nullptr && shortfall->has_majority;
+}
+
 // Whether the sender's run has a quorum, or could get one. If not, it may be no more than a folder
 // that was missed when the others were removed.
 bool shows_a_future(const Message& message) {
   if (const auto* pulled = std::get_if<Pulled>(&message.body)) return pulled->in_touch;
   const auto* down = std::get_if<Down>(&message.body);
   if (down == nullptr || std::holds_alternative<PreVote>(down->wave->question)) return false;
-  const auto* shortfall = std::get_if<Shortfall>(&down->wave->question);
-  return shortfall == nullptr || shortfall->has_majority;
+  return !std::holds_alternative<Shortfall>(down->wave->question) || shows_a_majority(message);
 }
 
 }  // namespace
@@ -100,7 +106,7 @@ Result<bool> OtherRuns::admit(Time now, Address from, const Message& message, co
     return false;
   }
 
-  if (shows_a_run_at_work(message) && !node.in_touch(now)) {
+  if ((shows_a_run_at_work(message) || shows_a_majority(message)) && !node.in_touch(now)) {
     // Nothing rests on a log that was only copied from some peer, or that has only its first entry.
     const NodeStatus status = node.status(now);
     if (status.last == Index(1) || !(status.good_standing || was_readable_)) {
