@@ -178,9 +178,12 @@ void Desk::attend(ConnectionId id, Connection& connection) {
       end && newcomer && !connection.welcomed) {
     return dismiss(id, {PSET_ENDED, describe_end(*end), end->status});
   }
-  for (const ProcessId process : std::exchange(connection.claims, {})) {
+  std::erase_if(connection.claims, [&](ProcessId process) {
+    // It may yet turn out to have that id from lost commits.
+    if (!lost && residents_.is_claimed(process)) return false;
     residents_.claim(id, process);
-  }
+    return true;
+  });
   // A newcomer that was given a view from the midst of a replay would have to follow the rest.
   const bool ready = newcomer ? replayed_ : lost.has_value();
   if (!connection.welcomed && ready) {

@@ -125,6 +125,8 @@ void Residents::admit(const Attached& attached) {
   resident.attach = attached.request;
   resident.came_as_spare = attached.spare;
   if (const auto expected = expected_.extract(attached.request)) {
+    // What is known of that id is of a process from lost commits.
+    reports_.erase(attached.process);
     resident.owner = expected.mapped();
     if (resident.owner == ConnectionId()) report(attached.process, Cause::kCrashed);
   } else if (resident.owner != ConnectionId()) {

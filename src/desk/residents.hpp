@@ -38,6 +38,9 @@ class Residents {
   void note_return() { deserted_for_.reset(); }
   // The directory may not know the process yet.
   void claim(ConnectionId from, ProcessId process);
+  [[nodiscard]] bool is_claimed(ProcessId process) const {
+    return live_.contains(process) && !owns(ConnectionId(), process);
+  }
   void release(ConnectionId from, ProcessId process);
   void hung(Time now, ConnectionId from, ProcessId process);
   void pulse(ConnectionId from);

@@ -2,6 +2,9 @@
 
 import json
 import shutil
+import signal
+import subprocess
+import sys
 import time
 
 import pset
@@ -137,3 +140,62 @@ def test_a_second_init_that_fails_takes_back_no_yes_to_the_first(make_cluster):
     eventually(lambda: job.status(1).get("good_standing")
                or "logs are lost" in job.pset(1, "status").stdout)
     assert job.status(1).get("good_standing"), "too many logs are lost"
+
+
+def test_a_first_entry_that_reached_nobody_does_not_hold_up_a_later_run(make_cluster):
+    job = crash_while_only_the_founder_has_the_first_entry(make_cluster)
+    job.nodes = [2, 3]
+    for node in job.nodes:
+        job.start(node)
+    job.init("--wait", "1s")
+    assert job.pset(2, "publish", "create", "ice", "none").returncode == 0
+    job.kill(2, 3)
+    for node in 1, 2, 3:
+        job.start(node)
+    job.await_standing(1)
+    assert job.pset(1, "get", "ice").returncode == 0
+
+
+LOSER = """
+import os, pset
+me = pset.attach(role=pset.Role.SPARE)
+for number in range(60):
+    me.publish(pset.Change().create(f"lost{number}", []))
+print(me.id, flush=True)
+try:
+    while True:
+        me.wait()
+except pset.Error as error:
+    print(error, flush=True)
+    os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("wakes_late", [False, True])
+def test_a_process_from_lost_commits_does_not_get_the_heir_to_its_id_evicted(make_cluster,
+                                                                             wakes_late):
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+    job.kill(3)
+    job.await_latest(1)
+    old = job.start_rank(1, command=[sys.executable, "-c", LOSER], stdout=subprocess.PIPE)
+    lost_id = int(old.stdout.readline())
+    old.send_signal(signal.SIGSTOP)
+    job.kill(1, 2)
+    (job.dir(1) / "log").unlink()
+    job.start(1)
+
+    def wake():
+        old.send_signal(signal.SIGCONT)
+        assert "lost" in old.stdout.readline() and old.wait(PATIENCE_S) == 0
+
+    recover_without_node_1(job)
+    job.await_latest(1)
+    if not wakes_late:
+        wake()
+    with pset.attach(job.dir(1), role=pset.Role.SPARE, timeout=PATIENCE_S) as heir:
+        assert heir.id == lost_id
+        if wakes_late:
+            wake()
+        time.sleep(1)  # for a report of its death
+        job.await_latest(1)
+        assert job.status(1)["processes"] == 1
