@@ -93,10 +93,14 @@ def test_a_log_that_cannot_be_saved_stays_on_its_node_and_changes_no_status(subm
     shutil.rmtree(folder)
 
 
-def test_nothing_is_left_though_slurms_sigkill_comes_as_a_node_cleans_up(submit):
+@pytest.mark.parametrize("slow_rm", ["once", pytest.param("always", marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Slurm kills a slow epilog too"))])
+def test_nothing_is_left_though_slurms_sigkill_comes_as_a_node_cleans_up(submit, slow_rm):
+    mkdir = "mkdir -p" if slow_rm == "always" else "mkdir"
     (slow := Path("/run/slurm/slow-rm/rm")).parent.mkdir(exist_ok=True)
-    slow.write_text('#!/bin/sh\ncase "$*" in "-rf $PSET_DIR") ! mkdir slow 2>&- || sleep 20; esac\n'
-                    f'exec {shutil.which("rm")} "$@"\n')
+    slow.write_text(f"""#!/bin/sh
+                    [ "$*" != "-rf $PSET_DIR" ] || ! {mkdir} slow 2>&- || sleep 20
+                    exec {shutil.which("rm")} "$@" """)
     slow.chmod(0o755)
     program = "trap 'sleep 2; exec pset end' TERM; echo ready; while :; do sleep 0.1; done"
     job = submit("-N 1", "job.sbatch", "one.toml", "sh", "-c", program, tasks=1,
@@ -104,7 +108,10 @@ def test_nothing_is_left_though_slurms_sigkill_comes_as_a_node_cleans_up(submit)
     job.await_output("ready")
     run("scancel", job.id)
     eventually(lambda: not run("squeue", "--noheader"))
-    assert (job.folder / "slow").exists() and not left_on_nodes()
+    assert (job.folder / "slow").exists()
+    if left := left_on_nodes():
+        run("rm", "-r", *left)
+        pytest.fail(f"{left} stayed")
 
 
 def test_results_may_be_written_after_the_end(submit):
