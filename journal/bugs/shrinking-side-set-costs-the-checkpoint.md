@@ -1,6 +1,6 @@
 # A side set that shrinks costs the checkpoint in memory (open)
 
-- **Found by** a model tester's reading, and then staged in a test.
+- **Found by** a model tester's reading, and shown by another.
 - **Shows as** a world that starts without its checkpoint after one lost node, if a rank there was also in a set with `on_failure = "shrink"`. The log says why.
 - **Cause.** The spare takes the rank in the world but not in that set, whose later ranks move up. So [their roles](roles-were-sums-at-a-worlds-start.md) have changed.
 - **Two runs that pset can't tell apart.** In one, `io` only picks who writes the plots, and each rank's files fit its successor. In the other, each member of `io`
