@@ -65,10 +65,7 @@ class Launcher {
     }
     if (const Result<> opened = membership_->open(); !opened) return tl::unexpected(opened.error());
     while (true) {
-      if (owes_output_ && output_.is_drained()) {
-        owes_output_ = false;
-        supervision_.set_stake(Stake::kMembers);
-      }
+      if (supervision_.owes_output() && output_.is_drained()) supervision_.owe_output(false);
       // Our arrival stands if this node is lost, and the job must then not wait for its report.
       if (has_finished_ && output_.is_drained() && crew_.doubt().empty()) {
         has_finished_ = false;
@@ -258,9 +255,12 @@ class Launcher {
   void carry_out(const Effect& effect) {
     std::visit(Overloaded{
                    [&](const StartRanks& start) {
-                     // The job does not wait for a member that it loses.
-                     if (owes_output_) output_.note_loss("a write to its file hangs");
-                     has_finished_ = owes_output_ = false;
+                     // The job does not wait for a member that it loses. New blocks are spares.
+                     if (supervision_.owes_output() && !plan_.in_place) {
+                       output_.note_loss("a write to its file hangs");
+                       supervision_.owe_output(false);
+                     }
+                     has_finished_ = false;
                      was_port_taken_ = is_root_port_taken(machine_.world());
                      if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
                      watch_over(machine_.world());
@@ -293,13 +293,9 @@ class Launcher {
   }
 
   void kill_ranks(Time now) {
-    // The job would not wait for a node that it has replaced. InPlace sets the stake itself.
-    const bool hangs = gate_.does_output_hang(now);
-    if (hangs && plan_.in_place) {
-      output_.note_loss("a write to its file hangs");
-    } else if (hangs) {
-      owes_output_ = true;
-      supervision_.set_stake(Stake::kResults);
+    // The job would not wait for a node that it has replaced.
+    if (gate_.does_output_hang(now)) {
+      supervision_.owe_output(true);
       supervision_.send();
     }
     crew_.kill(now, membership_->spare_leavers());
@@ -360,7 +356,6 @@ class Launcher {
   std::optional<int> ended_with_;
   std::optional<Quit> quit_;
   bool has_finished_ = false;  // its ranks have, and their output may be on its way
-  bool owes_output_ = false;   // of ranks that were killed while a write hung
   bool suspending_ = false;    // once the machine has stopped the ranks
 };
 
@@ -412,6 +407,7 @@ Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descript
       scratch.reset();  // before the output is waited for
       const bool is_written = output->finish(plan.policy.stall);
       report_loss(*output, supervision);
+      supervision.owe_output(false);
       if (!is_written) std::ignore = output.release();
       return quit.and_then(
           [&](Quit how) { return await_exit_status(plan, supervision, how, ended_with, signals); });

@@ -15,7 +15,14 @@ constexpr Duration kLongestStep = std::chrono::seconds(1);
 }  // namespace
 
 void SupervisorLink::set_stake(Stake stake) {
+  stake_ = stake;
+  if (owes_output_) stake = Stake::kResults;
   if (std::exchange(report_.stake, stake) != stake) ask();
+}
+
+void SupervisorLink::owe_output(bool owes) {
+  owes_output_ = owes;
+  set_stake(stake_);
 }
 
 void SupervisorLink::note_loss(End loss) {

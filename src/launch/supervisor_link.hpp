@@ -11,10 +11,12 @@ namespace pset::launch {
 class SupervisorLink {
  public:
   SupervisorLink(std::filesystem::path dir, Stake stake)
-      : dir_(std::move(dir)), report_{.number = 1, .stake = stake} {}
+      : dir_(std::move(dir)), report_{.number = 1, .stake = stake}, stake_(stake) {}
 
   // Each of these is sent by the next serve() or send().
   void set_stake(Stake stake);
+  // Of ranks that were killed while a write hung. Results are at stake meanwhile, whatever is set.
+  void owe_output(bool owes);
   // The job gets this status in place of 0. Only the first loss counts.
   void note_loss(End loss);
   void note_finished(const Runs& processes);
@@ -32,6 +34,7 @@ class SupervisorLink {
   // -1 while there is no daemon.
   [[nodiscard]] int descriptor() const { return channel_ ? channel_->descriptor() : -1; }
 
+  [[nodiscard]] bool owes_output() const { return owes_output_; }
   // The daemon's last word.
   [[nodiscard]] const supervision::Notice& notice() const { return notice_; }
   [[nodiscard]] const std::vector<supervision::Rank>& ranks() const { return report_.ranks; }
@@ -49,6 +52,8 @@ class SupervisorLink {
 
   std::filesystem::path dir_;
   supervision::Report report_;
+  Stake stake_;  // as it was set
+  bool owes_output_ = false;
   supervision::Notice notice_;
   std::optional<supervision::Channel> channel_;
   Time connect_at_;

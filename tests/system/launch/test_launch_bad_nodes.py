@@ -422,16 +422,20 @@ def test_a_swapped_nodes_hung_output_counts_only_if_lost(make_cluster, preload, 
 
 
 @pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
-@pytest.mark.xfail(reason="nothing takes back the loss that was noted", match="assert 74 == 0")
-def test_hung_output_of_the_mpi_library_counts_only_if_lost(make_cluster, preload):
+@pytest.mark.parametrize("fate,status", [("written", 0), ("killed", 74), ("hung", 74)])
+def test_hung_output_of_the_mpi_library_counts_only_if_lost(make_cluster, preload, fate, status):
     nodes, hanging = Nodes(make_cluster(), 3).begin(), preload(HUNG_OUTPUT)
     for node in nodes.job.nodes:
         nodes.launch(node, "--stall=5s", BIN / "mpi-hangs", **(hanging if node == 1 else {}))
     nodes.await_words("rank 2: holds 0")
-    (nodes.folder / "back").touch()
-    nodes.await_words("rank 0: holds 0")
-    nodes.pset("end")
-    assert nodes.status_of(2) == 0
+    if fate == "written":
+        (nodes.folder / "back").touch()
+        nodes.await_words("rank 0: holds 0")
+    if fate == "killed":
+        nodes.launchers[1].kill()
+        nodes.launchers[1].wait()
+    nodes.job.pset(3, "end")
+    assert nodes.status_of(2) == status
 
 
 @pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
