@@ -10,4 +10,7 @@
 - **Test.** `test_ranks_that_are_signalled_last_write_and_commit_their_checkpoint`. The tester's script now loses 0 of 6.
   Two tests that need an early leaver now send it a SIGINT: `test_the_last_barrier_outlasts_a_cut_during_which_the_other_launchers_leave`
   and `test_a_launcher_that_leaves_while_rounds_are_slow_is_no_fault`.
-- **Left.** A signal that is later than the node timeout can't be told from none. With the MPI library the ranks are the members, so their own exit ends the world.
+- **Left: a signal that is later than the node timeout.** In one run an operator takes a single node away, and the world must go on with a spare. In the other, the rest
+  of the job's signals are late. Until they come, all nodes see the same. A longer wait moves that line and delays every such repair, but no finite one removes it; `--node-timeout` sets it.
+  `test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoint` is expected to fail.
+- **Left: the MPI library.** Its ranks are the members, so their own exit ends the world. No fix was tried. It would have the daemon hold back a death while the node's launcher is signalled.

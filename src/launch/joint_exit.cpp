@@ -16,7 +16,7 @@ void JointExit::note_signal(Time now, int signal, const World& world) {
   Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, ~world.stamp, true});
   if (!fence) return;
   fence_ = *std::move(fence);
-  deadline_ = now + std::min(2 * plan_.policy.ride_through, plan_.policy.grace);
+  deadline_ = now + plan_.policy.signal_spread();
   enter_fence();
 }
 

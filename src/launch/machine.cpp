@@ -43,6 +43,11 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   if (released_ && clocks_.now - kBriefStop >= leased_until_) lose_touch();
   if (phase_ == Phase::kStopped && clocks_.now - kLongStop >= leased_until_) lost_touch_ = true;
   std::visit([&](auto& alternative) { on(alternative); }, event);
+  if (!awaits_signal() && gone_) {
+    const RanksGone gone = *gone_;
+    gone_.reset();
+    on(gone);
+  }
   return std::exchange(effects_, {});
 }
 
@@ -182,6 +187,7 @@ void Machine::on(CheckpointKept /*kept*/) { kept_ = true; }
 
 void Machine::on(RanksGone gone) {
   if (!has_ranks()) return;
+  if (awaits_signal()) return void(gone_ = gone);
   has_run_ = has_run_ || gone.ran;
   if (exit_status_) return quit();
   // A rank of another node may have failed first, in talking to that other program.
@@ -287,6 +293,7 @@ void Machine::on(Tick tick) {
   // Each bound is true, and a later one may be longer for entries that come after this world.
   if (held_until_) held_until_ = std::min(*held_until_, tick.lease.clear_at);
   follow_lease();
+  if (awaits_signal() && clocks_.now >= signal_due_) kill_ranks();
   // A node may be heard too late for a lease, but not too late to keep its slots.
   if (policy_.stall != Duration() && stalled_for_ >= policy_.stall)
     on(Unfit{fmt::format("its ranks have had no lease for {}", format_duration(policy_.stall))});
@@ -336,7 +343,11 @@ void Machine::fail(const Ending& ending, Duration ago) {
     spent_.insert(ending.rank);
   if (ending_.is_failure() && ending_.rank == ending.rank) return;
   note(ending, ago);
-  kill_ranks();
+  // A scheduler signals all processes in some order, and other ranks may be saving their state.
+  // In place the rank's own death has ended the world.
+  const bool terminated = ending.kind == Kind::kSignalled && ending.status == status_for(SIGTERM);
+  if (!terminated || world_.in_place || phase_ == Phase::kKilling) return kill_ranks();
+  if (!signal_due_) signal_due_ = clocks_.now + policy_.signal_spread();
 }
 
 void Machine::arrive() {
@@ -364,6 +375,7 @@ void Machine::continue_ranks() {
 }
 
 void Machine::kill_ranks() {
+  signal_due_.reset();
   if (std::exchange(phase_, Phase::kKilling) == Phase::kKilling) return;
   in_phase_ = {};
   effects_.emplace_back(KillRanks{});

@@ -192,6 +192,8 @@ struct Policy {
 
   // A launcher that has not run for this long may have been replaced.
   [[nodiscard]] Duration longest_nap() const { return kTickInterval + ride_through; }
+  // A signal for the whole job reaches all of its processes within this.
+  [[nodiscard]] Duration signal_spread() const { return std::min(2 * ride_through, grace); }
 };
 
 struct Clocks {
@@ -266,6 +268,7 @@ class Machine {
   [[nodiscard]] bool has_ranks() const;
   [[nodiscard]] bool is_spokesman() const;
   [[nodiscard]] bool has_lease() const { return clocks_.now < leased_until_; }
+  [[nodiscard]] bool awaits_signal() const { return signal_due_ && !exit_status_; }
   [[nodiscard]] std::optional<End> judge(const Met& met);
   void note(Ending ending, Duration ago = {});
   void fail(const Ending& ending, Duration ago);
@@ -312,6 +315,8 @@ class Machine {
   bool confirmed_ = false;          // their world, since they were last stopped
   bool has_newcomers_ = false;      // some world has had, and they may still be new
   std::optional<Doubt> doubt_;
+  std::optional<Time> signal_due_;  // SIGTERM has killed a rank, and may be on its way to us
+  std::optional<RanksGone> gone_;   // put off until that is known
   // A node was swapped out of the last world, since the program could not start there.
   bool follows_failed_start_ = false;
   std::set<int64_t> checkpoints_;  // that worlds have begun with

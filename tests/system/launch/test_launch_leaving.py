@@ -39,6 +39,28 @@ def test_ranks_that_are_signalled_last_write_and_commit_their_checkpoint(make_cl
     assert "committed 0" in nodes.output()
 
 
+def test_a_signal_that_kills_a_rank_before_it_reaches_the_launchers_costs_no_checkpoint(
+        make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin("--node-timeout=10m")
+    nodes.launch_all("--grace=10m", "bash", "-c", f"""[ $PSET_RESTARTS = 0 ] || exec sleep 600
+        [ $PSET_WORLD_RANK = 0 ] || {{ ln -s $$ first; echo began; exec sleep 600; }}
+        trap '{BIN}/pset checkpoint 7; echo committed $?; exit' TERM
+        echo began; while :; do sleep 0.05; done""")
+    nodes.await_words("began", 2)
+    os.kill(int(os.readlink(nodes.folder / "first")), signal.SIGTERM)
+    with pytest.raises(subprocess.TimeoutExpired):
+        nodes.launchers[2].wait(1)  # for the world to end, if it would
+    send_away(nodes, 1, 2)
+    assert "committed 0" in nodes.output().splitlines()
+
+
+def test_a_rank_that_alone_is_killed_by_sigterm_restarts_its_world(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all("sh", "-c", """
+        [ $PSET_RESTARTS = 0 ] || exit 0; [ $PSET_WORLD_RANK = 0 ] || kill $$; exec sleep 600""")
+    assert nodes.status_of(1) == 0
+    assert "was killed by SIGTERM" in nodes.output()
+
+
 KEEPING = "--keep=1M", "--grace=10m", "sh", "-c", f"""
     [ $PSET_RESTARTS = 0 ] || exec echo rank $PSET_WORLD_RANK finds $(cat $PSET_KEEP/last/state)
     echo state $PSET_WORLD_RANK >$PSET_KEEP/next/state; {BIN}/pset keep 10; exec sleep 600"""
@@ -205,6 +227,20 @@ def test_leavers_hand_over_more_than_the_others_shares(make_cluster):
     for node in 1, 2, 3, 4:
         nodes.launch(node, *full)
     check_the_next_world_has_a_checkpoint(nodes, 5)
+
+
+def test_the_status_shows_no_checkpoint_that_was_given_up(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin()
+    command = "--keep=1M", "sh", "-c", f"""[ $PSET_RESTARTS = 0 ] || echo it finds $PSET_KEPT
+        [ $PSET_RESTARTS != 0 ] || {{ {BIN}/pset checkpoint 3; {BIN}/pset keep 10; }}
+        exec sleep 600"""
+    nodes.launch_all(*command)
+    nodes.expect(lambda: "checkpoint 10" in " ".join(nodes.pset("status").split()))
+    for launcher in nodes.launchers.values():
+        launcher.kill()
+        launcher.wait()
+    nodes.launch_all(*command).await_words(" finds", 2)
+    nodes.expect(lambda: "checkpoint 3" in " ".join(nodes.pset("status").split()))
 
 
 @pytest.mark.xfail(reason="files go only to a rank with its writer's place in every set",
