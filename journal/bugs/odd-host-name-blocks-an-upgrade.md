@@ -6,3 +6,4 @@
 - **Fix.** `psetd` refuses such a name unless its folder has the log of a job with that list.
 - **Test.** `test_only_a_job_that_began_with_such_a_name_may_keep_it`.
 - **Cost.** The refusal quotes the name, but no longer gives its line. A daemon with an empty folder can't join such a job.
+- **The tester's case** now opens its logs. The seat of the odd name has never had a daemon, so the restart waits for it unless it is retired first, as the changelog says.
