@@ -78,7 +78,7 @@ News Service::take_news(Time now) {
   const Duration elapsed = std::min(now - std::exchange(served_, now), kLongestTick);
   if (server_) server_->reap();
   if (runners_.empty()) {
-    if (!store_->holdings().empty()) handover_->note_roster(now, false);
+    handover_->note_roster(now, false);  // a deposit may come when the daemon has gone
     return {};
   }
   {

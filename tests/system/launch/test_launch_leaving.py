@@ -217,6 +217,27 @@ def test_a_spare_whose_node_has_a_new_seat_takes_copies(make_cluster):
     check_the_next_world_has_a_checkpoint(nodes, 2)
 
 
+def test_a_spare_that_took_copies_without_its_daemon_hands_them_on(make_cluster):
+    nodes = Nodes(make_cluster(), 4).begin("--process-timeout=10m")
+    command = [word.replace("echo state", "until [ -e go ]; do sleep 0.05; done; echo state")
+               for word in hasty(KEEPING)]
+    for node in 1, 2, 4:
+        nodes.launch(node, *command)
+    nodes.await_spares(1)
+    nodes.job.await_latest(3)
+    nodes.launch(3, *command)
+    nodes.await_spares(2)
+    (nodes.folder / "go").touch()
+    nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
+    nodes.job.kill(3, 1, 2)
+    send_away(nodes, 1, 2)
+    send_away(nodes, 3)
+    for node in 1, 2, 3:
+        nodes.job.start(node)
+    nodes.launch(1, *command)
+    check_the_next_world_has_a_checkpoint(nodes, 2)
+
+
 @pytest.mark.xfail(reason="a launcher's memory is bounded",
                    match="AssertionError: the checkpoint is lost")
 def test_leavers_hand_over_more_than_the_others_shares(make_cluster):
