@@ -19,9 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Not the process's start, which is a shell's after an `exec`.
-const Time kCommandBegan = current_time();
-
 // The note comes a moment after the end, and never if the disk is full. A copy of a log has no
 // lock, and is no daemon's directory.
 std::optional<End> end_shown_in(const fs::path& dir) {
@@ -42,24 +39,6 @@ bool is_shelved_cluster(const fs::path& folder) {
 }
 
 }  // namespace
-
-Duration age_of_command() { return current_time() - kCommandBegan; }
-
-FirstLook::FirstLook(fs::path dir) : dir_(std::move(dir)), had_end_note_(has_end_note()) {}
-
-bool FirstLook::has_end_note() const {
-  return std::ranges::any_of(daemon_directories(dir_),
-                             [](const fs::path& node) { return read_end_note(node).has_value(); });
-}
-
-// The note comes a moment after the end, so a daemon that is still there knows better.
-bool FirstLook::is_end_older() const {
-  if (had_end_note_) return true;
-  const Duration age = age_of_command();
-  const Result<Daemon> daemon = find_daemon(dir_);
-  if (!daemon || !daemon->status.ended) return !has_end_note();
-  return daemon->status.since_in_touch.value_or(Duration::max()) > age;
-}
 
 // Releases up to 0.4.0 gave the lock a name that a user's file may have too.
 bool has_had_daemon(const fs::path& dir) {
@@ -117,7 +96,7 @@ Failure no_new_run(const fs::path& dir, JobId last) {
           dir.string(), to_text(last)};
 }
 
-void await_successor(const fs::path& dir, const FirstLook& first_look, Duration patience) {
+void await_successor(const fs::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
   const auto may_be_ours = [&] {
     return check_job(dir, claim, Intent::kTakePart) && check_owner(dir);
@@ -125,7 +104,7 @@ void await_successor(const fs::path& dir, const FirstLook& first_look, Duration 
   if (patience == Duration::zero() || !may_be_ours()) return;
   const Result<JobNote> first = read_job_note(dir);
   const JobId run = run_id_in(dir);
-  if (!end_shown_in(dir) || !first_look.is_end_older()) return;
+  if (!end_shown_in(dir)) return;
   announce_wait_for_successor(dir, patience);
   for (const Time until = current_time() + patience; current_time() < until;) {
     std::this_thread::sleep_for(kPollInterval);

@@ -10,25 +10,6 @@
 
 namespace pset::cli {
 
-// At least this long has passed since the command began.
-[[nodiscard]] Duration age_of_command();
-
-// An end is this run's if the job was at work after the command began. The command may be paused at
-// any point, so it need not have seen that itself. Make this before any call that can take time.
-class FirstLook {
- public:
-  explicit FirstLook(std::filesystem::path dir);
-
-  // Of an end that the directory shows now.
-  [[nodiscard]] bool is_end_older() const;
-
- private:
-  [[nodiscard]] bool has_end_note() const;
-
-  std::filesystem::path dir_;
-  bool had_end_note_;
-};
-
 // False for a copy of a log alone, and for a whole cluster's folder.
 [[nodiscard]] bool has_had_daemon(const std::filesystem::path& dir);
 
@@ -48,8 +29,7 @@ void await_run(const std::filesystem::path& dir, JobId run, Duration patience);
 
 // For one that was not. If the directory's run has ended, it fails unless a new daemon takes or
 // marks the directory within `patience`. Without patience, the caller means the run that is there.
-void await_successor(const std::filesystem::path& dir, const FirstLook& first_look,
-                     Duration patience);
+void await_successor(const std::filesystem::path& dir, Duration patience);
 void announce_wait_for_successor(const std::filesystem::path& dir, Duration patience);
 [[nodiscard]] Failure no_new_run(const std::filesystem::path& dir, JobId last);
 

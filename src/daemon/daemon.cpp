@@ -236,9 +236,7 @@ admin::Status Daemon::status(const admin::GetStatus& asked) const {
   status.last_read = runner_->last_read(asked.spare);
   status.stays_for_ranks = runner_->stays_for_ranks();
   if (runner_->is_superseded()) status.ended.reset();
-  // Touch with a job that has ended does not count, so commands can tell how old the end is.
-  if (const auto& at = status.ended ? runner_->at_work_at() : in_touch_at_)
-    status.since_in_touch = current_time() - *at;
+  if (in_touch_at_) status.since_in_touch = current_time() - *in_touch_at_;
   return status;
 }
 

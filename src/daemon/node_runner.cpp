@@ -126,8 +126,6 @@ void NodeRunner::flush_node(Time now) {
     if (std::optional<Write> last = node_->last_write(now)) disk_->start(std::move(*last));
     disk_->record_end({node_->job(), end->status});
   }
-  if (const auto answers = inquirers_.step(now, *node_, *transport_); !answers.empty())
-    send(now, answers);
   if (effects.compact) disk_->compact(*effects.compact);
   mender_.step(*node_, disk_->log().holes());
   watch_run(now, effects);
@@ -216,8 +214,7 @@ Time NodeRunner::deadline() const {
   if (news_) return Time();
   return std::min({node_->deadline(), local_->deadline(), fences_->deadline(),
                    supervisors_->deadline(), operations_->deadline(), transport_->deadline(),
-                   prober_.deadline(), disk_->deadline(), departure_.deadline(),
-                   inquirers_.deadline()});
+                   prober_.deadline(), disk_->deadline(), departure_.deadline()});
 }
 
 std::vector<Memory> NodeRunner::hot_memory() const {
@@ -249,8 +246,6 @@ void NodeRunner::on_message(Time now, Address from, std::string_view body) {
     return around_.logger.complain(now, "ignored a message from " + to_string(from),
                                    "it is malformed");
   }
-  if (const auto* inquiry = std::get_if<Inquiry>(&message->body))
-    return inquirers_.receive(now, from, *inquiry);
   if (message->job == JobId()) note_next_run();
   const Result<bool> admitted = other_runs_.admit(now, from, *message, *node_);
   if (!admitted) {

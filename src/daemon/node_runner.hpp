@@ -5,7 +5,6 @@
 #include "daemon/disk.hpp"
 #include "daemon/fence_server.hpp"
 #include "daemon/heap_trimmer.hpp"
-#include "daemon/inquirers.hpp"
 #include "daemon/local_server.hpp"
 #include "daemon/mender.hpp"
 #include "daemon/operations.hpp"
@@ -71,7 +70,6 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   // As in admin::Status.
   [[nodiscard]] bool is_unsure() const { return unsure_ || is_superseded(); }
   [[nodiscard]] const std::optional<admin::EndNearby>& end_nearby() const { return end_nearby_; }
-  [[nodiscard]] const std::optional<Time>& at_work_at() const { return inquirers_.at_work_at(); }
   [[nodiscard]] bool next_run_shows() const { return next_run_shows_; }
   [[nodiscard]] Index last_read(ProcessId spare) const {
     return local_ ? local_->last_read(spare) : Index();
@@ -119,7 +117,6 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   std::optional<FenceServer> fences_;
   Departure departure_;
   std::optional<SupervisorServer> supervisors_;
-  Inquirers inquirers_;
   Mender mender_;
   HeapTrimmer heap_;
   OverrunMeter meter_;

@@ -176,12 +176,11 @@ struct Status {
   std::optional<Address> keeper;            // as in this node's Seat
   std::optional<SlotsBefore> slots_before;  // until the layout's sets all exist
 
-  // With a job that had no final status; in real time. Nothing if this daemon never was.
-  std::optional<Duration> since_in_touch;
-  Index last_read;               // by that spare, if this daemon saw it die; otherwise 0
-  bool stays_for_ranks = false;  // it would exit, but launched ranks need it
-  bool standstill = false;       // see planning/vigils.hpp
-  bool deserted = false;         // there is one, and no set has a member
+  std::optional<Duration> since_in_touch;  // in real time; nothing if this daemon never was
+  Index last_read;                         // by that spare, if this daemon saw it die; otherwise 0
+  bool stays_for_ranks = false;            // it would exit, but launched ranks need it
+  bool standstill = false;                 // see planning/vigils.hpp
+  bool deserted = false;                   // there is one, and no set has a member
 
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,

@@ -120,8 +120,6 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
                  },
                  [&](const Testimonies& testimonies) { lookout_.pass_on(testimonies); },
                  [](const Extension&) {},
-                 [](const Inquiry&) {},
-                 [](const InquiryAnswer&) {},
              },
              message.body);
 }

@@ -86,8 +86,6 @@ std::string describe(const Message& message) {
           },
           [](const Ping&) -> std::string { return "ping"; },
           [](const Pong&) -> std::string { return "pong"; },
-          [](const Inquiry&) -> std::string { return "inquiry"; },
-          [](const InquiryAnswer&) -> std::string { return "inquiry answer"; },
           [](const Echo& echo) -> std::string { return echo.worked ? "echo back" : "echo"; },
           [](const Upward& upward) {
             return fmt::format("upward {:x} requests {} arrivals {} deaths {} roster {} ask {}",

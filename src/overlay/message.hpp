@@ -10,7 +10,6 @@
 #include "agreement/quorum.hpp"
 #include "agreement/roster_requests.hpp"
 #include "detector/testimony.hpp"
-#include "directory/request.hpp"
 
 namespace pset {
 
@@ -139,22 +138,8 @@ struct Extension {
   PSET_FIELDS(asker, asked_at, length, needs)
 };
 
-// From a command that waits for the job's end. Daemons answer it beside the protocol.
-struct Inquiry {
-  Duration age{};        // of the command
-  bool follows = false;  // it is to be told of the end unasked
-
-  [[nodiscard]] bool valid() const { return is_clock_reading(age); }
-  PSET_FIELDS(age, follows)
-};
-struct InquiryAnswer {
-  std::optional<End> end;    // without one, it only keeps a follower's link open
-  bool was_at_work = false;  // the job was, after the command began
-  PSET_FIELDS(end, was_at_work)
-};
-
 using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled, Testimonies,
-                          Receipt, Extension, Echo, Inquiry, InquiryAnswer>;
+                          Receipt, Extension, Echo>;
 
 struct Message {
   JobId job;  // 0 from a daemon that has no log yet

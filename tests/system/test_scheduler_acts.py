@@ -1,15 +1,14 @@
 """Signals and pauses, as schedulers give them, and `pset wait` without its daemon."""
 
-import contextlib
-import os
 import shutil
 import signal
+import subprocess
 import time
-from pathlib import Path
 
 import pytest
-from by_hand import Job
-from harness import BIN, PATIENCE_S, WORKER, eventually, is_running
+from by_hand import Job, host
+from harness import BIN, PATIENCE_S, WORKER, eventually
+from test_shortage import ran_in_own_network
 
 SHORT_PATIENCE = "--patience=1500ms"
 BEYOND_PATIENCE_S = 3
@@ -38,7 +37,9 @@ def test_warnings_for_the_program_do_not_end_a_daemon(job):
 
 def test_wait_outlasts_a_pause_with_or_without_its_daemon(job):
     job.kill(3)
-    waiters = [job.start_pset(node, "wait", SHORT_PATIENCE) for node in (1, 3, 1, 3)]
+    # Without the id, an end that beats the daemons' first answer passes for an earlier run's.
+    waiters = [job.start_pset(node, "wait", SHORT_PATIENCE, "--id", job.id)
+               for node in (1, 3, 1, 3)]
     signal_all(job.daemons.values(), signal.SIGSTOP)
     time.sleep(0.5)
     signal_all(waiters[2:], signal.SIGSTOP)
@@ -76,45 +77,20 @@ def test_wait_spends_no_patience_on_pauses_in_its_first_search_for_daemons(job):
     assert [waiter.wait(PATIENCE_S) for waiter in waiters] == [7] * len(waiters)
 
 
-def pause_once_begun(waiter):
-    """Only an end that comes after its first look at the directory is later than the command."""
-    def holds_a_socket():
-        with contextlib.suppress(FileNotFoundError):
-            return any(int(file.name) > 2 and os.readlink(file).startswith("socket")
-                       for file in Path(f"/proc/{waiter.pid}/fd").iterdir())
-    eventually(holds_a_socket)
-    waiter.send_signal(signal.SIGSTOP)
-
-
-@pytest.mark.parametrize("node", [1, 3], ids=["own-daemon", "none"])
-def test_wait_without_an_id_takes_an_end_that_came_during_its_pause(job, node):
+@pytest.mark.xfail(strict=True, reason="no daemon tells it when the job was last at work",
+                   match="had ended there before this command began")
+def test_wait_without_an_id_takes_an_end_that_came_during_its_pause(job):
     job.kill(3)
     signal_all(job.daemons.values(), signal.SIGSTOP)
-    pause_once_begun(waiter := job.start_pset(node, "wait", SHORT_PATIENCE))
+    waiter = job.start_pset(3, "wait", SHORT_PATIENCE)
+    time.sleep(0.5)
+    waiter.send_signal(signal.SIGSTOP)
     signal_all(job.daemons.values(), signal.SIGCONT)
     end_through(job, 2)
-    for other in job.daemons:
-        eventually((job.dir(other) / "_pset.ended").exists)
+    for node in job.daemons:
+        eventually((job.dir(node) / "_pset.ended").exists)
     waiter.send_signal(signal.SIGCONT)
     assert waiter.wait(PATIENCE_S) == 7, waiter.stderr.read()
-
-
-@pytest.mark.parametrize("lingering", [False, True])
-def test_wait_on_a_local_cluster_takes_an_end_that_came_during_its_pause(make_cluster, lingering):
-    cluster = make_cluster().up(3)
-    if lingering:
-        cluster.kill_daemon(2)
-    pids = [cluster.daemon_pid(node) for node in range(2 if lingering else 3)]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    pause_once_begun(waiter := cluster.start([BIN / "pset", "wait", "--dir", cluster.dir,
-                                              SHORT_PATIENCE]))
-    for pid in pids:
-        os.kill(pid, signal.SIGCONT)
-    eventually(lambda: cluster.pset("end", "--status=7").returncode == 0)
-    eventually(lambda: lingering or not any(map(is_running, pids)))
-    waiter.send_signal(signal.SIGCONT)
-    assert waiter.wait(PATIENCE_S) == 7
 
 
 def test_a_daemon_that_was_paused_over_the_end_does_not_pass_it_off_as_new(job):
@@ -131,27 +107,39 @@ def test_a_daemon_that_was_paused_over_the_end_does_not_pass_it_off_as_new(job):
     assert waiter.wait(PATIENCE_S) == 1
 
 
-def pause_until_all_daemons_have_gone(job, waiter, before_the_end):
+@pytest.mark.parametrize("has_log", [False, True])
+@pytest.mark.parametrize("cut_off", [1, 2], ids=["coordinator", "follower"])
+def test_a_daemon_that_was_cut_off_over_the_end_does_not_pass_it_off_as_new(
+        make_cluster, request, cut_off, has_log):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    job = Job(make_cluster(), [1, 2, 3, 4, 5]).begin()
+    job.kill(5)
+    if not has_log:
+        (job.dir(5) / "log").unlink()
+    rules = "".join(f"ip {end} {host(cut_off)} drop; " for end in ("saddr", "daddr"))
+    subprocess.run(["nft", "table ip cut { chain c { type filter hook input priority 0; "
+                    f"{rules}}}; }}"], check=True)
+    end_through(job, 3)
+    for node in {1, 2, 3, 4} - {cut_off}:
+        eventually((job.dir(node) / "_pset.ended").exists)
+    waiter = job.start_pset(5, "wait", "--patience=4s")
+    time.sleep(0.5)
+    subprocess.run(["nft", "delete table ip cut"], check=True)
+    assert waiter.wait(PATIENCE_S) == 1
+
+
+@pytest.mark.xfail(reason="nobody is left to ask", match="no daemon answers")
+def test_wait_without_a_daemon_learns_an_end_that_came_during_a_long_pause(job):
+    job.kill(3)
+    waiter = job.start_pset(3, "wait", SHORT_PATIENCE, "--id", job.id)
     time.sleep(2)
     waiter.send_signal(signal.SIGSTOP)
-    before_the_end()
     end_through(job, 2)
     for daemon in job.daemons.values():
         daemon.wait(PATIENCE_S)
     waiter.send_signal(signal.SIGCONT)
     assert waiter.wait(PATIENCE_S) == 7, waiter.stderr.read()
-
-
-def test_wait_without_a_daemon_is_told_of_the_end_during_a_long_pause(job):
-    job.kill(3)
-    waiter = job.start_pset(3, "wait", SHORT_PATIENCE)
-    pause_until_all_daemons_have_gone(job, waiter, lambda: time.sleep(5))  # idle links are closed
-
-
-@pytest.mark.xfail(reason="no other daemon knows of the command", match="no daemon answers")
-def test_wait_learns_the_end_though_its_daemon_dies_during_a_long_pause(job):
-    waiter = job.start_pset(3, "wait", SHORT_PATIENCE)
-    pause_until_all_daemons_have_gone(job, waiter, lambda: job.kill(3))
 
 
 @pytest.mark.parametrize("loss", ["killed", "frozen", "retired", "wiped"])

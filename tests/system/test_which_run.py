@@ -313,3 +313,19 @@ def test_a_task_learns_the_end_from_a_daemon_that_is_back_empty(make_cluster, st
     eventually((job.dir(1) / "_pset.ended").exists)
     job.spawn(3)
     assert "outlived the job" in task.communicate(timeout=10)[1]
+
+
+def test_a_wait_for_a_new_directory_takes_no_end_from_the_run_before(make_cluster):
+    first = begin(make_cluster(), 1, 2, 3)
+    second = Job(first.cluster, [1, 2, 3], prefix="next", PSET_JOB="tide")
+    wait = second.start_pset(1, "wait")
+    assert "does not exist" in wait.stderr.readline()
+    assert first.pset(1, "end").returncode == 0
+    for node in first.nodes:
+        eventually((first.dir(node) / "_pset.ended").exists)
+    for node in second.nodes:
+        second.spawn(node)
+    for daemon in first.daemons.values():
+        daemon.wait(PATIENCE_S)
+    end(second.init(), 5)
+    assert wait.wait(PATIENCE_S) == 5

@@ -43,7 +43,7 @@ struct LaunchOptions {
 admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
   const JobClaim claim = JobClaim::from_environment();
   if (claim.run == JobId()) {
-    await_successor(dir, FirstLook(dir), patience);
+    await_successor(dir, patience);
   } else if (const std::optional<int32_t> status = read_end_note(dir, claim.run)) {
     return {.ended = End{*status}};
   } else {

@@ -121,10 +121,10 @@ class ClusterWatch {
   explicit ClusterWatch(fs::path dir) : dir_(std::move(dir)) {}
 
   // As await_successor() does for a daemon's directory.
-  void await_next_run(const FirstLook& first_look, Duration patience) {
+  void await_next_run(Duration patience) {
     if (patience == Duration::zero()) return;
     const std::optional<JobIdentity> first = run_in(dir_);
-    if (!look().end || !first_look.is_end_older()) return;
+    if (!look().end) return;
     announce_wait_for_successor(dir_, patience);
     for (Duration waited{};;) {
       const Time before = current_time();
@@ -364,8 +364,10 @@ class NodeWatch {
     // This node has missed that end, but it is older than this command all the same.
     const bool is_meant = meant_ != JobId() || sure_at_ == Time() || remote_->was_in_time() ||
                           patience_ == Duration::zero() || is_part_of_a_rank(run());
-    if (remote_->end() && !is_meant)
+    if (remote_->end() && !is_meant) {
+      std::this_thread::sleep_for(kLookInterval);
       return {.lost = Error{PSET_CONFLICT, no_new_run(dir_, run()).what()}};
+    }
     return {.end = remote_->end(),
             .lost = alive ? std::nullopt : lost,
             .is_searching = remote_->has_open_calls()};
@@ -411,7 +413,6 @@ int wait(const Context& context, const WaitOptions& options) {
                                      : std::min(options.patience, options.timeout);
   await_directory(context.dir, for_the_start);
   require_own_folder(context.dir);
-  const FirstLook first_look(context.dir);
   const auto is_cluster = [&] { return daemon_directories(context.dir)[0] != context.dir; };
   bool cluster = is_cluster();
   if (cluster) must(check_uncontested(context.dir, JobClaim::from_environment()));
@@ -422,8 +423,7 @@ int wait(const Context& context, const WaitOptions& options) {
     claim_run(id);
     await_run(context.dir, id, for_the_start);
   } else if (!in_rank && !is_shelved(context.dir)) {
-    cluster ? nodes.await_next_run(first_look, for_the_start)
-            : await_successor(context.dir, first_look, for_the_start);
+    cluster ? nodes.await_next_run(for_the_start) : await_successor(context.dir, for_the_start);
   }
   NodeWatch node(context.dir, options.patience, id);
   const Time start = current_time();

@@ -7,7 +7,6 @@
 #include "base/stride.hpp"
 #include "cli/failure.hpp"
 #include "cli/history/job_log.hpp"
-#include "cli/which_run.hpp"
 #include "directory/applied_state.hpp"
 #include "launch/peer_watch.hpp"
 
@@ -66,18 +65,12 @@ void RemoteLog::close() {
 bool RemoteLog::watch(Duration time) {
   const Time start = current_time();
   answered_ = heard_a_quorum_ = false;
-  // A daemon that has answered first may not know that the end is later than this command.
-  const bool had_end = end_.has_value();
-  const auto is_settled = [&] { return end_ && (was_in_time_ || !had_end); };
-  // After a pause, a write to a daemon that has gone would close the link with its end unread.
-  uv_run(&loop_, UV_RUN_NOWAIT);
-  std::erase_if(followed_, [&](Address peer) { return !transport_->link_ages(peer); });
   // Neighbours in the list share a rack, and fail together.
   const uint64_t stride = scattering_stride(peers_.size());
   for (size_t asked = 0; asked < std::min(kAskedAtOnce, peers_.size()); ++asked) {
     ask(start, peers_[stride * turn_++ % peers_.size()]);
   }
-  for (Time now = start; !is_settled() && now < start + time; now = current_time()) {
+  for (Time now = start; !end_ && now < start + time; now = current_time()) {
     transport_->flush(now);
     const Duration rest = std::clamp(transport_->deadline(), now, start + time) - now;
     uv_update_time(&loop_);
@@ -93,38 +86,20 @@ bool RemoteLog::watch(Duration time) {
 
 void RemoteLog::ask(Time now, Address peer) {
   unanswered_.emplace(peer, now);
-  inquire(now, peer);
   if (!has_job()) transport_->send(now, peer, encode(Message{job_, Ping{}}));
   // Once its job has ended, a daemon answers only a pull.
-  if (has_job() || seen_empty_.contains(peer)) {
-    transport_->send(now, peer, encode(Message{job_, Pull{known_, known_}}));
-  }
-}
-
-void RemoteLog::inquire(Time now, Address peer) {
-  transport_->send(now, peer,
-                   encode(Message{job_, Inquiry{age_of_command(), followed_.contains(peer)}}));
-}
-
-void RemoteLog::note_answer(Time now, Address from) {
-  unanswered_.erase(from);
-  answered_ = true;
-  if (followed_.size() < kAskedAtOnce && followed_.insert(from).second) inquire(now, from);
-}
-
-void RemoteLog::take_end(JobId job, const InquiryAnswer& answer) {
-  if (!answer.end || (has_job() ? job != job_ : !answer.was_at_work)) return;
-  job_ = job;
-  end_ = answer.end;
-  was_in_time_ = was_in_time_ || answer.was_at_work;
+  transport_->send(now, peer, encode(Message{job_, Pull{known_, known_}}));
 }
 
 // Any other job may be an earlier run on these hosts. An empty daemon inherits no end.
 void RemoteLog::seek_job(Time now, Address from, JobId job, const Pong& pong) {
-  note_answer(now, from);
+  unanswered_.erase(from);
+  answered_ = true;
   if (job == JobId()) {
     seen_empty_.insert(from);
-  } else if (pong.has_beat || (pong.ended && seen_empty_.contains(from))) {
+  } else if (pong.ended && !seen_empty_.contains(from)) {
+    seen_ended_.insert(job);
+  } else if (pong.ended || (pong.has_beat && !seen_ended_.contains(job))) {
     job_ = job;
     was_in_time_ = true;
     ask(now, from);
@@ -135,11 +110,10 @@ void RemoteLog::on_message(Time now, Address from, std::string_view body) {
   const Result<Message> message = decode<Message>(body);
   if (const auto* pong = message ? std::get_if<Pong>(&message->body) : nullptr; pong && !has_job())
     return seek_job(now, from, message->job, *pong);
-  if (const auto* answer = message ? std::get_if<InquiryAnswer>(&message->body) : nullptr)
-    return take_end(message->job, *answer);
   const auto* pulled = message ? std::get_if<Pulled>(&message->body) : nullptr;
   if (pulled == nullptr || message->job != job_) return;
-  note_answer(now, from);
+  unanswered_.erase(from);
+  answered_ = true;
   heard_a_quorum_ = heard_a_quorum_ || pulled->in_touch;
   if (pulled->part) return learn(now, from, *pulled->part);
   const Index before = known_;
@@ -164,7 +138,7 @@ void RemoteLog::learn(Time now, Address from, const SnapshotPart& part) {
   const SnapshotPointer snapshot = must(join(*parts));
   const Roster& roster = snapshot->roster;
   roster.voters().for_each([&](NodeId seat) { add_once(peers_, roster.host(seat).address); });
-  if (!end_) end_ = must(decode<AppliedState>(snapshot->state)).directory.concluded();
+  end_ = must(decode<AppliedState>(snapshot->state)).directory.concluded();
   known_ = snapshot->index;
   ask(now, from);
 }

@@ -33,7 +33,7 @@ class RemoteLog final : private Transport::Receiver {
   }
   // Whether a daemon that hears a quorum has answered in the last watch().
   [[nodiscard]] bool has_heard_a_quorum() const { return heard_a_quorum_; }
-  // Whether it, or a daemon, has seen the job at work since this command began.
+  // Whether it has seen the job before its end.
   [[nodiscard]] bool was_in_time() const { return was_in_time_; }
 
  private:
@@ -43,9 +43,6 @@ class RemoteLog final : private Transport::Receiver {
   void on_bad_input(Address /*from*/, const Error& /*error*/) override {}
 
   void ask(Time now, Address peer);
-  void inquire(Time now, Address peer);
-  void note_answer(Time now, Address from);
-  void take_end(JobId job, const InquiryAnswer& answer);
   void seek_job(Time now, Address from, JobId job, const Pong& pong);
   void learn(const Entry& entry);
   void learn(Time now, Address from, const SnapshotPart& part);
@@ -57,7 +54,7 @@ class RemoteLog final : private Transport::Receiver {
   JobId job_;
   std::vector<Address> peers_;
   std::set<Address> seen_empty_;
-  std::set<Address> followed_;  // they send the end even while this command is paused
+  std::set<JobId> seen_ended_;  // their coordinators may beat on, if they were cut off
   uint64_t turn_ = 0;
   std::map<Address, Time> unanswered_;  // since when
   bool answered_ = false;
