@@ -6,3 +6,4 @@
 - **Fix.** The inode's time of change must be that early too, and no tool can set it. That had failed before, because the daemon's mark against cleaners changed whatever log was at the path. It now marks only the one that it holds.
 - **Test.** `RoomyLog.ABlankDaemonWaitsForTheRestOfACopy` dates its part back.
 - **Cost.** A whole log without room that is copied or renamed into place under a running daemon needs a restart of the daemon, which says so.
+  That is open: its bytes are those of a longer log's copy that stopped there. `test_blank_daemons_take_whole_copies_without_room` is expected to fail. The loss was worse.

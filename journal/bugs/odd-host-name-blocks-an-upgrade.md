@@ -7,3 +7,4 @@
 - **Test.** `test_only_a_job_that_began_with_such_a_name_may_keep_it`.
 - **Cost.** The refusal quotes the name, but no longer gives its line. A daemon with an empty folder can't join such a job.
 - **The tester's case** now opens its logs. The seat of the odd name has never had a daemon, so the restart waits for it unless it is retired first, as the changelog says.
+- **Found in the fix** by a model tester: `--via` was no longer checked (`test_no_node_is_looked_for_under_such_a_name`).

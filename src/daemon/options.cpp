@@ -180,7 +180,8 @@ std::vector<std::string> remarks_on(const DaemonOptions& options, const Resolved
 Result<> interpret_via(const Flags& flags, uint16_t port, DaemonOptions& options) {
   if (!flags.via) return {};
   const Result<HostList> list = parse_host_list(*flags.via, port);
-  if (!list) return fail(list.error().status, "--via: {}", list.error().message);
+  if (const Result<> plain = list.and_then(check_names); !plain)
+    return fail(plain.error().status, "--via: {}", plain.error().message);
   for (const ListedHost& host : *list) {
     if (const Result<Address> address = resolve(host, {options.self}); !address) {
       options.remarks.push_back("going on without one of --via: " + address.error().message);

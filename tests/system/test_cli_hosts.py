@@ -117,3 +117,14 @@ def test_only_a_job_that_began_with_such_a_name_may_keep_it(make_cluster):
     shutil.copy(ROOT / "tests/system/format_6_joined_hosts_log.bin", job.dir(1) / "log")
     job.start(1, listen="127.0.1.1")
     assert job.status(1)["job"] == "3b516c8b8d297d9d"
+
+
+def test_no_node_is_looked_for_under_such_a_name(make_cluster):
+    job = Job(make_cluster(), [1])
+    assert job.spawn(1, "--via", "127.0.1.1;").wait(PATIENCE_S) == 2
+    assert "is not a host's name" in job.messages(1)
+
+
+def test_a_rack_with_an_equals_sign_is_printed_as_it_can_be_read():
+    line = "n1 rack=a=b\n"
+    assert run_pset("hosts", "--file", "/dev/stdin", input=line).stdout == line

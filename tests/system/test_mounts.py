@@ -147,3 +147,20 @@ def test_daemons_whose_clocks_are_behind_take_late_logs_without_room(disk):
         os.utime(disk.job.dir(node) / "log", (time.time() + 3600,) * 2)
     assert disk.unmount()
     start_before_the_mount(disk)
+
+
+@pytest.mark.xfail(reason="a whole log without room looks like a copy that was interrupted",
+                   match="AssertionError: they wait for the rest")
+def test_blank_daemons_take_whole_copies_without_room(make_cluster):
+    job = by_hand.Job(make_cluster(), [1, 2, 3]).begin()
+    create(job, "ice")
+    job.kill(*job.nodes)
+    for node in job.nodes:
+        backup = job.dir(node).rename(job.dir(node).with_suffix(".backup"))
+        use_up_room(backup / "log")
+        job.start(node)
+    for node in job.nodes:
+        (job.dir(node).with_suffix(".backup") / "log").rename(job.dir(node) / "log")
+    eventually(lambda: all_have_said(job, "waits for the rest")
+               or job.status(1).get("good_standing"))
+    assert job.pset(1, "get", "ice").returncode == 0, "they wait for the rest"

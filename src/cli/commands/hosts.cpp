@@ -68,7 +68,7 @@ std::string render(const Json& result) {
     if (!entry["rack"].is_null()) {
       const std::string rack = text_of(entry["rack"]);
       const bool is_number = rack.find_first_not_of("0123456789") == std::string::npos;
-      text += (is_number || rack.find(':') != std::string::npos ? " rack=" : " ") + rack;
+      text += (is_number || rack.find_first_of(":=") != std::string::npos ? " rack=" : " ") + rack;
     }
     if (entry.contains("address")) text += " address=" + text_of(entry["address"]);
     text += '\n';

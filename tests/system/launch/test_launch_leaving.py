@@ -120,8 +120,8 @@ def test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoin
     assert "saved" in nodes.output().splitlines(), "nothing was saved"
 
 
-def hasty(words):
-    return [word.replace("--grace=10m", "--grace=3s") for word in words]
+def hasty(words, grace="3s"):
+    return [word.replace("--grace=10m", f"--grace={grace}") for word in words]
 
 
 def check_the_next_world_has_a_checkpoint(nodes, ranks):
@@ -133,14 +133,14 @@ def check_the_next_world_has_a_checkpoint(nodes, ranks):
 def test_partners_that_leave_while_out_of_touch_hand_over_their_copies(make_cluster):
     nodes = Nodes(make_cluster(), 5).begin(layout=FOUR_RANKS)
     for node in 1, 2, 3, 4:
-        nodes.launch(node, *hasty(KEEPING))
+        nodes.launch(node, *hasty(KEEPING, "2s"))
     nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
     nodes.job.kill(1, 3)
     nodes.expect(lambda: nodes.job.status(5).get("processes") == 2)
     send_away(nodes, 1, 3)
     for node in 1, 3:
         nodes.job.start(node)
-        nodes.launch(node, *hasty(KEEPING))
+        nodes.launch(node, *hasty(KEEPING, "2s"))
     check_the_next_world_has_a_checkpoint(nodes, 4)
 
 
