@@ -13,6 +13,9 @@
 #include "files.hpp"
 #include "internals.hpp"
 
+extern "C" [[gnu::visibility("default")]] int mca_common_ompio_progress();
+extern "C" bool mca_common_ompio_progress_is_registered;  // by the first request
+
 namespace pset::mpi {
 namespace {
 
@@ -21,6 +24,7 @@ constexpr std::chrono::microseconds kLongestPause(5000);
 
 thread_local const OpenFile* being_locked = nullptr;
 thread_local bool gave_up = false;  // on this thread's last lock
+thread_local bool saw_open_request = false;
 
 int control(int descriptor, int command, void* argument) {
   static const auto call = original(fcntl, "fcntl");
@@ -58,6 +62,12 @@ int end_unless_begun(int error, const OpenFile& file, MPI_Request request) {
 }
 
 }  // namespace
+
+bool advance_file_requests() {
+  saw_open_request = false;
+  if (mca_common_ompio_progress_is_registered) mca_common_ompio_progress();
+  return saw_open_request;
+}
 
 void prepare_for_file_locks() { control(-1, F_GETFD, nullptr); }
 
@@ -107,6 +117,7 @@ bool mca_fbtl_posix_progress(MPI_Request request) {
   error = MPI_ERR_IO;  // unless it has moved all
   const bool is_done = move_on(request);
   if (!is_done) error = MPI_SUCCESS;  // a failed wait frees each of its requests that has an error
+  saw_open_request = saw_open_request || !is_done;
   return is_done;
 }
 

@@ -53,6 +53,10 @@ class Generation : public std::enable_shared_from_this<Generation> {
     revoke();
     is_released_ = true;
   }
+  // The job has ended, or this process is out of it.
+  void mark_as_last() { is_last_ = true; }
+  // Whether it is revoked, and the other members wait for this process to come to a rebuild.
+  bool is_rebuild_due() const { return is_revoked() && !is_released_ && !is_last_; }
   // Whether a rebuild on that set takes its place: by its own handle, or after that was closed.
   bool is_succeeded_on(const std::string& whole) const { return is_released_ && whole == whole_; }
 
@@ -86,6 +90,7 @@ class Generation : public std::enable_shared_from_this<Generation> {
 
   const std::string whole_;
   std::atomic<bool> is_released_ = false;
+  std::atomic<bool> is_last_ = false;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::atomic<Phase> phase_ = Phase::kCreating;  // changed under the mutex

@@ -22,6 +22,8 @@ namespace {
 constexpr unsigned kPollsPerLook = 64;
 // A wait for a transfer, in which Open MPI may hold a mutex, is over long before.
 constexpr unsigned kPollsInVain = 16;
+// A step that only reads its window gets this long to come to a call that fails anyway.
+constexpr Timeout kLongestSpin{1000};
 constexpr int kIs32Bits = 1;  // MCA_BTL_ATOMIC_FLAG_32BIT
 
 using Completion = void (*)(void* transport, void* endpoint, void* local, void* local_key,
@@ -43,7 +45,10 @@ struct Operations {
 
 struct Window {
   std::shared_ptr<Generation> generation;
-  MPI_Comm comm = MPI_COMM_NULL;  // Open MPI's own for this window
+  MPI_Comm comm = MPI_COMM_NULL;    // Open MPI's own for this window
+  bool is_direct = false;           // it has no channel
+  std::atomic<unsigned> looks = 0;  // while a rebuild is due
+  std::atomic<Clock::time_point> first_look = Clock::time_point();
   std::atomic<bool> is_damaged = false;
   std::atomic<size_t> open_transfers = 0;  // their ends may write to a caller's stack
   std::atomic<unsigned> idle_polls = 0;    // since the revocation, and since the last transfer
@@ -52,9 +57,16 @@ struct Window {
 
   // From then on a lock may be held for good, and no transfer begins.
   bool is_revoked() const { return generation->is_revoked(); }
-  // Counts a look at its memory.
+  // Counts a call with which the program itself can spin on memory.
+  bool is_spun_on_in_vain() {
+    if (!generation->is_rebuild_due()) return false;
+    if (looks++ == 0) first_look = Clock::now();
+    return looks > kPollsInVain && Clock::now() > first_look.load() + kLongestSpin;
+  }
+  // Counts a poll. A node's shared memory still works where no rebuild is due.
   bool is_awaited_in_vain() {
-    return open_transfers == 0 && is_revoked() && ++idle_polls > kPollsInVain;
+    const bool is_over = is_direct ? generation->is_rebuild_due() : is_revoked();
+    return open_transfers == 0 && is_over && ++idle_polls > kPollsInVain;
   }
 };
 
@@ -198,12 +210,12 @@ int synchronize(MPI_Win handle, Call call) {
   return synchronize(handle, window_of(handle), call);
 }
 
-// For a call that makes no poll, but with which the program itself can spin on memory.
+// For a call that waits for nobody.
 template <typename Call>
-int look_directly(MPI_Win handle, Call call) {
-  const std::shared_ptr<Window> window = direct_window_of(handle);
-  if (window && window->is_awaited_in_vain()) return MPIX_ERR_PROC_FAILED;
-  return synchronize(handle, window, call);
+int look(const std::shared_ptr<Window>& window, Call call) {
+  if (window && (window->is_abandoned || window->is_spun_on_in_vain())) return MPIX_ERR_PROC_FAILED;
+  const PollingFor polling(MPI_COMM_SELF);
+  return call();
 }
 
 int fail_if_damaged(MPI_Request request) {
@@ -326,6 +338,7 @@ int ompi_osc_base_select(MPI_Win handle, void** base, size_t size, int unit, MPI
     if (window.use_count() > 1) {
       windows[handle] = window;
     } else if (error == MPI_SUCCESS && !lacks_segment) {
+      window->is_direct = true;
       direct_windows[handle] = window;
     }
   }
@@ -395,24 +408,30 @@ PSET_ON_WINDOW(flush_local, (int rank, MPI_Win handle), (rank, handle))
 PSET_ON_WINDOW(unlock_all_atomic, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(flush_all, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(flush_local_all, (MPI_Win handle), (handle))
-PSET_ON_WINDOW(sync, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(complete_atomic, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(start_atomic, (MPI_Group group, int hints, MPI_Win handle), (group, hints, handle))
 PSET_ON_WINDOW(post_atomic, (MPI_Group group, int hints, MPI_Win handle), (group, hints, handle))
 PSET_ON_WINDOW(wait_atomic, (MPI_Win handle), (handle))
 PSET_ON_WINDOW(test_atomic, (MPI_Win handle, int* done), (handle, done))
 
+int ompi_osc_rdma_sync(MPI_Win handle) {
+  static const auto sync = original(ompi_osc_rdma_sync, __func__);
+  return look(window_of(handle), [&] { return sync(handle); });
+}
+
 // A window in one node's shared memory has no transfers, so only its waits fail. A wait that has
 // failed leaves the window's mutex held, which the calls that open and close an epoch take.
-#define PSET_WAIT_IN_NODE(name, parameters, arguments)                                    \
-  int ompi_osc_sm_##name parameters {                                                     \
-    static const auto call = original(ompi_osc_sm_##name, __func__);                      \
-    return synchronize(handle, direct_window_of(handle), [&] { return call arguments; }); \
+#define PSET_WAIT_IN_NODE(name, parameters, arguments)                       \
+  int ompi_osc_sm_##name parameters {                                        \
+    static const auto call = original(ompi_osc_sm_##name, __func__);         \
+    const auto window = direct_window_of(handle);                            \
+    if (window && window->is_spun_on_in_vain()) return MPIX_ERR_PROC_FAILED; \
+    return synchronize(handle, window, [&] { return call arguments; });      \
   }
-#define PSET_LOOK_IN_NODE(name, parameters, arguments)               \
-  int ompi_osc_sm_##name parameters {                                \
-    static const auto call = original(ompi_osc_sm_##name, __func__); \
-    return look_directly(handle, [&] { return call arguments; });    \
+#define PSET_LOOK_IN_NODE(name, parameters, arguments)                     \
+  int ompi_osc_sm_##name parameters {                                      \
+    static const auto call = original(ompi_osc_sm_##name, __func__);       \
+    return look(direct_window_of(handle), [&] { return call arguments; }); \
   }
 
 PSET_WAIT_IN_NODE(lock, (int kind, int rank, int hints, MPI_Win handle),
@@ -423,6 +442,16 @@ PSET_WAIT_IN_NODE(post, (MPI_Group group, int hints, MPI_Win handle), (group, hi
 PSET_WAIT_IN_NODE(complete, (MPI_Win handle), (handle))
 PSET_WAIT_IN_NODE(wait, (MPI_Win handle), (handle))
 PSET_LOOK_IN_NODE(test, (MPI_Win handle, int* done), (handle, done))
+PSET_LOOK_IN_NODE(rget,
+                  (void* to, int count, MPI_Datatype type, int rank, ptrdiff_t at, int far_count,
+                   MPI_Datatype far_type, MPI_Win handle, MPI_Request* request),
+                  (to, count, type, rank, at, far_count, far_type, handle, request))
+PSET_LOOK_IN_NODE(rget_accumulate,
+                  (const void* from, int count, MPI_Datatype type, void* to, int to_count,
+                   MPI_Datatype to_type, int rank, ptrdiff_t at, int far_count,
+                   MPI_Datatype far_type, MPI_Op op, MPI_Win handle, MPI_Request* request),
+                  (from, count, type, to, to_count, to_type, rank, at, far_count, far_type, op,
+                   handle, request))
 PSET_LOOK_IN_NODE(sync, (MPI_Win handle), (handle))
 PSET_LOOK_IN_NODE(flush, (int rank, MPI_Win handle), (rank, handle))
 PSET_LOOK_IN_NODE(flush_local, (int rank, MPI_Win handle), (rank, handle))

@@ -206,10 +206,10 @@ static void file_of_longs(void) {
 }
 
 /* A step reads ahead beside its halo, and is cut. */
-static void read_in_a_voided_step(void) {
+static void read_in_a_voided_step(int is_split) {
   MPI_File file = MPI_FILE_NULL;
   MPI_Datatype strided = MPI_DATATYPE_NULL;
-  MPI_Request requests[2];
+  MPI_Request requests[2] = {MPI_REQUEST_NULL};
   enum { PIECES = 10000 };
   MPI_File_open(comms[0], "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   MPI_File_set_size(file, (MPI_Offset)sizeof cells);
@@ -217,13 +217,15 @@ static void read_in_a_voided_step(void) {
   MPI_Type_commit(&strided);
   MPI_File_set_view(file, 0, MPI_INT, strided, "native", MPI_INFO_NULL);
   pset_meet(me, whole, 0, PSET_FOREVER, NULL);
-  MPI_File_iread_at_all(file, 0, cells, PIECES, MPI_INT, &requests[0]);
+  if (is_split) MPI_File_read_at_all_begin(file, 0, cells, PIECES, MPI_INT);
+  if (!is_split) MPI_File_iread_at_all(file, 0, cells, PIECES, MPI_INT, &requests[0]);
   MPI_Irecv(&cells[PIECES], 1, MPI_INT, 0, 0, comms[0], &requests[1]);
   MPIX_Comm_revoke(comms[0]);
   EXPECT_TO(1, MPI_Waitall(2, requests, MPI_STATUSES_IGNORE));
+  expect(requests[0] == MPI_REQUEST_NULL, "a failed MPI_Waitall has left a read open");
   rebuild();
   cells[PIECES - 1] = 7;
-  if (requests[0] != MPI_REQUEST_NULL) MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+  if (is_split) MPI_File_read_at_all_end(file, cells, MPI_STATUS_IGNORE);
   expect(cells[PIECES - 1] == 7, "a voided read has overwritten what was restored");
 }
 
@@ -389,7 +391,8 @@ static void perform(const char* play) {
   if (strcmp(play, "own_file_without_room") == 0) own_file_in_want(0);
   if (strcmp(play, "own_file_without_resources") == 0) own_file_in_want(1);
   if (strcmp(play, "file_of_longs") == 0) file_of_longs();
-  if (strcmp(play, "voided_read") == 0) read_in_a_voided_step();
+  if (strcmp(play, "voided_read") == 0) read_in_a_voided_step(0);
+  if (strcmp(play, "voided_split_read") == 0) read_in_a_voided_step(1);
   if (strcmp(play, "hook") == 0) hook_across_a_rebuild();
   if (strcmp(play, "scratch_file") == 0) scratch_file();
   if (strcmp(play, "close") == 0) close_without_a_rank();

@@ -26,6 +26,12 @@ static int poll_window(MPI_Win window) {
 static void spin_on_window(MPI_Win window, const char* call) {
   int flag = 0;
   while (strcmp(call, "sync") == 0 && !MPI_Win_sync(window)) continue;
+  MPI_Request request = MPI_REQUEST_NULL;
+  while (strcmp(call, "rget") == 0 &&
+         !AND_WAIT(MPI_Rget(&flag, 1, MPI_INT, 2, 0, 1, MPI_INT, window, &request)))
+    continue;
+  while (strcmp(call, "relock") == 0 && !MPI_Win_unlock_all(window) && !MPI_Win_lock_all(0, window))
+    continue;
   while (strcmp(call, "flush") == 0 &&
          !MPI_Fetch_and_op(NULL, &flag, MPI_INT, 2, 0, MPI_NO_OP, window) &&
          !MPI_Win_flush(2, window))
@@ -44,6 +50,29 @@ static void tidy_up_shared_window(void) {
                    MPI_Win_free(&window));
 }
 
+/* No rebuild is due: it is done, or this rank has left, or the job has ended. */
+static void use_old_windows(const char* after) {
+  MPI_Win shared = MPI_WIN_NULL;
+  MPI_Win wide = MPI_WIN_NULL;
+  void* base = NULL;
+  MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, comms[0], (void*)&base, &shared);
+  MPI_Win_create(cells, sizeof cells, 1, MPI_INFO_NULL, comms[0], &wide);
+  MPI_Win_lock_all(MPI_MODE_NOCHECK, wide);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (strcmp(after, "rebuild") == 0) rebuild();
+  if (strcmp(after, "leave") == 0) pset_leave(me, PSET_FOREVER);
+  if (strcmp(after, "end") == 0) pset_end(me, 0, "", PSET_FOREVER);
+  usleep(300000);
+  const int kind = strcmp(after, "leave") == 0 ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE;
+  EXPECT_TO(0, MPI_Win_lock(kind, 0, 0, shared));
+  for (int field = 0; field < 40; ++field, usleep(kind == MPI_LOCK_SHARED ? 40000 : 2000))
+    EXPECT_TO(0, MPI_Win_sync(shared) || MPI_Win_flush(0, shared) || MPI_Win_sync(wide));
+  EXPECT_TO(0, MPI_Win_unlock(0, shared));
+  usleep(1100000);
+  EXPECT_TO(0, MPI_Win_sync(shared) || MPI_Win_sync(wide));
+  if (strcmp(after, "rebuild") == 0) pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+}
+
 /* Rank 2 waits for rank 0 in that call, and rank 0 dies or rebuilds. */
 static void deserted_epoch(const char* call, int dies, int is_shared) {
   MPI_Win window = MPI_WIN_NULL;
@@ -56,7 +85,7 @@ static void deserted_epoch(const char* call, int dies, int is_shared) {
   MPI_Comm_group(comms[0], &all);
   MPI_Group_incl(all, 1, (int[]){0}, &first);
   const int locks = strncmp(call, "lock", 4) == 0;
-  const int spins = strcmp(call, "sync") == 0 || strcmp(call, "flush") == 0;
+  const int spins = strstr("sync flush rget relock", call) != NULL && !locks;
   if (rank == 2 && spins) MPI_Win_lock_all(0, window);
   if (rank == 2 && !locks && !spins) MPI_Win_post(first, 0, window);
   if (rank == 0 && locks) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, window);
@@ -322,6 +351,7 @@ static void perform(const char* play) {
   if (strncmp(play, "shared_", 7) == 0) deserted_epoch(play + 7, 0, 1);
   if (strcmp(play, "leaver") == 0) read_from_a_leaver();
   if (strcmp(play, "slow_read") == 0) slow_read();
+  if (strncmp(play, "after_", 6) == 0) use_old_windows(play + 6);
   if (strcmp(play, "tidy_up") == 0) tidy_up_shared_window();
   if (strcmp(play, "contended_lock") == 0 && pset_set_version(whole) == 1) contended_lock();
   if (strcmp(play, "slow_transfer") == 0) slow_transfer();

@@ -64,6 +64,10 @@ def test_a_failed_mpi_waitall_leaves_no_read_of_a_file_open():
     play("voided_read")
 
 
+def test_a_split_read_of_a_file_does_not_outlast_the_rebuild():
+    play("voided_split_read")
+
+
 def test_a_rebuild_runs_no_callback_of_an_attribute_of_mpi_comm_self():
     play("hook")
 
@@ -171,9 +175,15 @@ def test_a_new_version_interrupts_a_wait_for_a_windows_epoch(call):
     play_on_window(f"version_in_{call}", slots=2)
 
 
-@pytest.mark.parametrize("call", ["wait", "test", "start", "lock", "lock_all", "sync", "flush"])
+@pytest.mark.parametrize("call", ["wait", "test", "start", "lock", "lock_all", "sync", "flush",
+                                  "rget", "relock"])
 def test_a_new_version_interrupts_a_wait_on_a_shared_window(call):
     play_on_window(f"shared_{call}", slots=6)
+
+
+@pytest.mark.parametrize("event", ["end", "leave", "rebuild"])
+def test_a_windows_memory_can_be_read_while_no_rebuild_is_due(event):
+    play_on_window(f"after_{event}", slots=6)
 
 
 def test_a_shared_window_can_be_closed_after_the_revocation():
