@@ -6,3 +6,4 @@
 - **Fix.** It also does so for a candidate's report that a majority holds that run's log. A pre-vote would not do: one folder that is left from an old run sends those too.
 - **Test.** `test_a_first_entry_that_reached_nobody_does_not_hold_up_a_later_run`.
 - **Cost.** None.
+- **Open,** as a model tester found: if two failed inits have half of the nodes each, neither gives way. No fix was tried. `test_two_failed_inits_leave_a_job_or_room_for_one` is expected to fail.

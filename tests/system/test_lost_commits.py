@@ -108,16 +108,23 @@ def test_the_job_waits_if_the_last_record_has_rotted_on_half_of_the_disks(job):
     eventually(lambda: "too many logs are lost" in job.pset(3, "status").stdout)
 
 
-def crash_while_only_the_founder_has_the_first_entry(make_cluster):
-    job = Job(make_cluster(), [1, 2, 3]).begin()
-    eventually(lambda: all(b"coupled" in (job.dir(node) / "log").read_bytes()
-                           for node in job.nodes))
-    job.kill(1, 2, 3)
+def has_first_entry(job, node):
+    return b"coupled" in (job.dir(node) / "log").read_bytes()
+
+
+def leave_the_first_entry_with_the_founder(job):
+    eventually(lambda: all(has_first_entry(job, node) for node in job.nodes))
+    job.kill(*job.nodes)
     for node in job.nodes:
         data = (log := job.dir(node) / "log").read_bytes()
         first = record_around(data, data.index(b"coupled"))
-        log.write_bytes(data[:first.stop if node == 1 else first.start].ljust(len(data), b"\xa5"))
+        end = first.stop if node == job.nodes[0] else first.start
+        log.write_bytes(data[:end].ljust(len(data), b"\xa5"))
     return job
+
+
+def crash_while_only_the_founder_has_the_first_entry(make_cluster):
+    return leave_the_first_entry_with_the_founder(Job(make_cluster(), [1, 2, 3]).begin())
 
 
 def test_a_crash_while_only_the_founder_has_the_first_entry_loses_no_log(make_cluster):
@@ -154,6 +161,25 @@ def test_a_first_entry_that_reached_nobody_does_not_hold_up_a_later_run(make_clu
         job.start(node)
     job.await_standing(1)
     assert job.pset(1, "get", "ice").returncode == 0
+
+
+@pytest.mark.xfail(reason="each failed init has half of the nodes, and neither gives way",
+                   match="AssertionError: there is no job")
+def test_two_failed_inits_leave_a_job_or_room_for_one(make_cluster):
+    job = leave_the_first_entry_with_the_founder(Job(make_cluster(), [1, 2, 3, 4]).begin())
+    job.nodes = [2, 3, 4]
+    for node in job.nodes:
+        job.start(node)
+    leave_the_first_entry_with_the_founder(job.init("--wait", "1s"))
+    for founder, other in (1, 3), (2, 4):
+        job.start(founder), job.start(other)
+        eventually(lambda: has_first_entry(job, other))
+        job.kill(founder, other)
+    for node in 1, 2, 3, 4:
+        job.start(node)
+    time.sleep(5)  # for an election
+    again = job.pset(1, "init", "--layout", job.cluster.layout(ONE_RANK), "--wait", "1s")
+    assert again.returncode == 0 or job.status(1).get("good_standing"), "there is no job"
 
 
 LOSER = """
