@@ -14,3 +14,4 @@
   of the job's signals are late. Until they come, all nodes see the same. A longer wait moves that line and delays every such repair, but no finite one removes it; `--node-timeout` sets it.
   `test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoint` is expected to fail.
 - **Left: the MPI library.** Its ranks are the members, so their own exit ends the world. No fix was tried. It would have the daemon hold back a death while the node's launcher is signalled.
+  `test_ranks_commit_their_last_checkpoint_though_others_die_of_sigterm_at_once` is expected to fail.

@@ -6,10 +6,12 @@
  * pair      the same for ranks 2 and 3, which exit once there is a file "exit"
  * all       as "writes", for all members at once
  * last      at a file "send", rank 0 sends to rank 5, which takes it at "receive"; each then leaves
+ * saves     the ranks below the second argument answer SIGTERM with a commit, and the others die
  * fails     ranks 2 and 3 leave, and rank 2 exits with 5
  * early     the ranks from the second argument on exit with 0 before they attach
  * late      rank 7 attaches once there is a file "attach" */
 #include <pset_mpi.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -20,6 +22,7 @@ static int cells[2][CELLS];
 static const char* play;
 static int number;
 static int world_rank;
+static volatile sig_atomic_t last_signal;
 
 static int plays(const char* name) { return strcmp(play, name) == 0; }
 
@@ -53,6 +56,19 @@ static int hand_over_last_cell(MPI_Comm all) {
   return MPI_Recv(cells[0], 1, MPI_INT, 0, 0, all, MPI_STATUS_IGNORE);
 }
 
+static void note_signal(int signal) { last_signal = signal; }
+
+static int save_at_sigterm(pset_process* me) {
+  if (world_rank < number) signal(SIGTERM, note_signal);
+  dprintf(1, "rank %d awaits SIGTERM\n", world_rank);
+  while (last_signal == 0) usleep(10000);
+  write_results();
+  fflush(stdout);
+  const pset_status status = pset_commit(me, "coupled", 1, 7, PSET_FOREVER, NULL);
+  dprintf(1, "rank %d has %s\n", world_rank, status == PSET_OK ? "committed" : "no commit");
+  return 0;
+}
+
 int main(int argc, char** argv) {
   if (argc < 2 || pset_mpi_init() != PSET_OK) return 2;
   play = argv[1];
@@ -74,6 +90,7 @@ int main(int argc, char** argv) {
     MPI_Comm_rank(all, &rank);
     MPI_Comm_size(all, &size);
     dprintf(1, "rank %d is one of %d\n", world_rank, size);
+    if (plays("saves")) return save_at_sigterm(me);
     if (plays("last")) {
       if (!hand_over_last_cell(all)) return leave(me);
       continue;

@@ -1,5 +1,6 @@
 """Ranks of the MPI library that go while their neighbours live. Most plays are in leavers.c."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -117,6 +118,24 @@ def test_a_job_ends_though_a_leave_has_cut_a_slower_ranks_last_call(job):
     waited = job.pset("wait", "--patience=0", "--timeout", "12s")
     assert "lacks 5 ranks" not in job.pset("status").stdout, "a meeting waits for leavers"
     assert "has not ended" not in waited.stderr
+
+
+@pytest.mark.xfail(reason="the first rank's death ends the world",
+                   match="AssertionError: the last checkpoint is lost")
+@pytest.mark.parametrize("savers", [1, 2], ids=["a-neighbour-dies", "other-nodes-ranks-die"])
+def test_ranks_commit_their_last_checkpoint_though_others_die_of_sigterm_at_once(job, savers):
+    job.start([BIN / "mpi-leavers", "saves", savers], 6, mpi_job.SMALL_LAYOUT,
+              flags=["--grace=10m"])
+    job.await_lines("awaits SIGTERM", 6)
+    ranks = [Path("/proc", match[1]) for match in job.find(rf"^rank [{savers}-5]: pid (\d+)")]
+    for launcher in job.launchers:
+        launcher.terminate()
+    eventually(lambda: not any(rank.exists() for rank in ranks))
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        job.launchers[0].wait(3)  # for the world to end, if it would
+    (job.folder / "write").touch()
+    assert job.await_exit() == 128 + signal.SIGTERM
+    assert job.find("rank 0 has committed"), "the last checkpoint is lost"
 
 
 def test_an_exit_with_0_before_attaching_is_a_leave(play):
