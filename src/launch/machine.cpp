@@ -262,6 +262,10 @@ void Machine::on(const JobEnded& ended) {
   // Ranks of a world that another has followed never run again.
   if (has_ranks() && !ended.in_our_world) kill_ranks();
   finishing_ = ended.by_program && ended.status == 0 && ended.in_our_world && !exit_status_;
+  // No restart can undo a failure any more. In place, InPlaceMachine counts those.
+  const Ending last = excused_.value_or(ending_);
+  const bool has_failed = last.is_crash() || (last.is_failure() && last.kind != Kind::kUnfinalized);
+  if (finishing_ && has_failed && !world_.in_place) fail_after_end(last);
   if (!exit_status_) leave(to_exit_status(ended.status), finishing_ ? SIGCONT : SIGTERM);
   if (phase_ == Phase::kStopped) continue_ranks();
 }

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 
 import pytest
 from harness import BIN, ROOT, eventually, has_exited
@@ -59,6 +60,25 @@ def test_a_rank_that_alone_is_killed_by_sigterm_restarts_its_world(make_cluster)
         [ $PSET_RESTARTS = 0 ] || exit 0; [ $PSET_WORLD_RANK = 0 ] || kill $$; exec sleep 600""")
     assert nodes.status_of(1) == 0
     assert "was killed by SIGTERM" in nodes.output()
+
+
+def test_a_rank_that_sigterm_kills_just_before_pset_end_fails_the_job(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin("--node-timeout=10m")
+    nodes.launch_all("--grace=10m", sys.executable, "-uc", """if True:
+        import os, time, pset
+        if os.environ["PSET_WORLD_RANK"] == "1":
+            os.symlink(str(os.getpid()), "victim")
+        print("began")
+        while not os.path.exists("go"):
+            time.sleep(0.02)
+        pset.attach(role=pset.Role.OBSERVER).end(0)""")
+    nodes.await_words("began", 2)
+    os.kill(int(os.readlink(nodes.folder / "victim")), signal.SIGTERM)
+    with pytest.raises(subprocess.TimeoutExpired):
+        nodes.launchers[2].wait(1)  # for it to see that death before the end
+    (nodes.folder / "go").touch()
+    assert [nodes.status_of(node) for node in (1, 2)] == [TERMINATED, TERMINATED]
+    assert "rank 1 was killed by SIGTERM" in nodes.output()
 
 
 KEEPING = "--keep=1M", "--grace=10m", "sh", "-c", f"""

@@ -11,6 +11,13 @@ TEST_F(MachineTest, RanksThatHaveEndedTheJobAreWaitedForUntilOneFails) {
   EXPECT_EQ(step(RanksGone{}), "quit:3");
 }
 
+TEST_F(MachineTest, ACrashFailsTheJobIfItsEndComesBeforeTheRestart) {
+  begin();
+  EXPECT_EQ(step(RankExited{3, status_for(SIGKILL), Stage::kInitialized, true}), "kill");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(step(JobEnded{.in_our_world = true, .by_program = true}), "say quit:137");
+}
+
 TEST_F(MachineTest, ArrivesOnlyWhenItsRanksAreGone) {
   begin();
   EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill");

@@ -1,0 +1,8 @@
+# A rank that died just before `pset_end` was forgotten, and the job got 0
+
+- **Found by** a model tester: SIGTERM from outside killed one rank, and 0.4 s later another called `pset_end(0)`. Every launcher exited with 0, and that rank's results were never written, in 3 of 3 runs.
+- **Cause.** A launcher counted a failure before the end towards a restart, and one after it towards the status. An end that came between the failure and the restart dropped it.
+  [The wait for the launcher's own SIGTERM](sigterm-reaches-a-rank-first.md) widened that gap from a moment to a node timeout.
+- **Fix.** When the program ends the job with 0, a failure that the launcher has noted in that world counts like one after the end, whatever its kind.
+- **Cost.** None.
+- **Test.** `test_a_rank_that_sigterm_kills_just_before_pset_end_fails_the_job`, seen to fail without the fix, and `MachineTest.ACrashFailsTheJobIfItsEndComesBeforeTheRestart`.
