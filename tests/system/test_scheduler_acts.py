@@ -107,6 +107,16 @@ def test_a_daemon_that_was_paused_over_the_end_does_not_pass_it_off_as_new(job):
     assert waiter.wait(PATIENCE_S) == 1
 
 
+def end_without(job, cut_off, but_for="127.0.0.2"):
+    rules = "".join(f"ip {end} {host(cut_off)} ip {other} != {but_for} drop; "
+                    for end, other in (("saddr", "daddr"), ("daddr", "saddr")))
+    subprocess.run(["nft", "table ip cut { chain c { type filter hook input priority 0; "
+                    f"{rules}}}; }}"], check=True)
+    end_through(job, 3)
+    for node in {1, 2, 3, 4} - {cut_off}:
+        eventually((job.dir(node) / "_pset.ended").exists)
+
+
 @pytest.mark.parametrize("has_log", [False, True])
 @pytest.mark.parametrize("cut_off", [1, 2], ids=["coordinator", "follower"])
 def test_a_daemon_that_was_cut_off_over_the_end_does_not_pass_it_off_as_new(
@@ -117,15 +127,41 @@ def test_a_daemon_that_was_cut_off_over_the_end_does_not_pass_it_off_as_new(
     job.kill(5)
     if not has_log:
         (job.dir(5) / "log").unlink()
-    rules = "".join(f"ip {end} {host(cut_off)} drop; " for end in ("saddr", "daddr"))
-    subprocess.run(["nft", "table ip cut { chain c { type filter hook input priority 0; "
-                    f"{rules}}}; }}"], check=True)
-    end_through(job, 3)
-    for node in {1, 2, 3, 4} - {cut_off}:
-        eventually((job.dir(node) / "_pset.ended").exists)
+    end_without(job, cut_off)
     waiter = job.start_pset(5, "wait", "--patience=4s")
     time.sleep(0.5)
     subprocess.run(["nft", "delete table ip cut"], check=True)
+    assert waiter.wait(PATIENCE_S) == 1
+
+
+def test_a_deposed_coordinator_that_answers_first_passes_off_no_end(make_cluster, request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    job = Job(make_cluster(), [1, 2, 3, 4, 5]).begin()
+    job.kill(5)
+    (job.dir(5) / "log").unlink()
+    end_without(job, 1, but_for=host(5))
+    waiters = [job.start_pset(5, "wait", "--patience=4s") for _ in range(8)]
+    time.sleep(1)
+    subprocess.run(["nft", "delete table ip cut"], check=True)
+    assert [waiter.wait(PATIENCE_S) for waiter in waiters] == [1] * 8
+
+
+@pytest.mark.xfail(reason="it alone answers, and takes itself for the coordinator of a running job",
+                   match="assert 7 == 1")
+def test_a_deposed_coordinator_that_answers_alone_passes_off_no_end(make_cluster, request):
+    if ran_in_own_network(request, "nft list tables"):
+        return
+    job = Job(make_cluster(), [1, 2, 3, 4, 5])
+    for node in job.nodes:
+        job.start(node)
+    job.init("--node-timeout=30s", "--process-timeout=1m", "--election-timeout=8s").kill(5)
+    (job.dir(5) / "log").unlink()
+    end_without(job, 1, but_for=host(5))
+    signal_all(others := [job.daemons[node] for node in (2, 3, 4)], signal.SIGSTOP)
+    waiter = job.start_pset(5, "wait", "--patience=4s")
+    time.sleep(2)
+    signal_all(others, signal.SIGCONT)
     assert waiter.wait(PATIENCE_S) == 1
 
 

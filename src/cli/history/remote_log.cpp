@@ -1,6 +1,7 @@
 #include "cli/history/remote_log.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/address.hpp"
 #include "base/lists.hpp"
@@ -79,6 +80,10 @@ bool RemoteLog::watch(Duration time) {
         std::chrono::ceil<std::chrono::milliseconds>(rest).count(), 0);
     uv_run(&loop_, UV_RUN_ONCE);
   }
+  // Only now, since a daemon that has missed the end may answer before those that have it.
+  for (const auto& [job, from] : std::exchange(seen_beating_, {})) {
+    if (!has_job() && !seen_ended_.contains(job)) take_up(current_time(), job, from);
+  }
   return answered_ || std::ranges::any_of(unanswered_, [&](const auto& call) {
            return call.second + kCallTaken < start;
          });
@@ -99,11 +104,17 @@ void RemoteLog::seek_job(Time now, Address from, JobId job, const Pong& pong) {
     seen_empty_.insert(from);
   } else if (pong.ended && !seen_empty_.contains(from)) {
     seen_ended_.insert(job);
-  } else if (pong.ended || (pong.has_beat && !seen_ended_.contains(job))) {
-    job_ = job;
-    was_in_time_ = true;
-    ask(now, from);
+  } else if (pong.ended) {
+    take_up(now, job, from);
+  } else if (pong.has_beat) {
+    seen_beating_.emplace(job, from);
   }
+}
+
+void RemoteLog::take_up(Time now, JobId job, Address from) {
+  job_ = job;
+  was_in_time_ = true;
+  ask(now, from);
 }
 
 void RemoteLog::on_message(Time now, Address from, std::string_view body) {

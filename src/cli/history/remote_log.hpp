@@ -44,6 +44,7 @@ class RemoteLog final : private Transport::Receiver {
 
   void ask(Time now, Address peer);
   void seek_job(Time now, Address from, JobId job, const Pong& pong);
+  void take_up(Time now, JobId job, Address from);
   void learn(const Entry& entry);
   void learn(Time now, Address from, const SnapshotPart& part);
 
@@ -54,7 +55,8 @@ class RemoteLog final : private Transport::Receiver {
   JobId job_;
   std::vector<Address> peers_;
   std::set<Address> seen_empty_;
-  std::set<JobId> seen_ended_;  // their coordinators may beat on, if they were cut off
+  std::set<JobId> seen_ended_;             // their coordinators may beat on, if they were cut off
+  std::map<JobId, Address> seen_beating_;  // in this watch()
   uint64_t turn_ = 0;
   std::map<Address, Time> unanswered_;  // since when
   bool answered_ = false;
