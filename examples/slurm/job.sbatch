@@ -130,8 +130,11 @@ give_back() { # the nodes. Only a script can give Slurm a status, so a success i
 
 give_up() { # a run whose steps are being killed on all nodes. This node's log may lack its end
   local deadline=$((SECONDS + 2))
-  [[ $SLURMD_NODENAME != "$home" || ! -e $shared/first-daemon-gone ]] || deadline=$((SECONDS + 30))
   until others_have_saved || ((SECONDS > deadline)); do sleep 0.1; done
+  give_back_by_log
+}
+
+give_back_by_log() {
   end_in "$shared" || end_in "$PSET_DIR" || status=75
   ((status)) || [[ ${adding-} ]] || echo "$end" >"$shared/succeeded"
   give_back
@@ -143,7 +146,33 @@ others_have_saved() {
 
 await_shutdown() { # of this node. That signals every process; scancel --full, only the script's group
   { (trap - TERM && exec setsid tail --pid $$ -f /dev/null); } 2>/dev/null && return 1
-  (($? == 128 + 15)) && look
+  (($? == 128 + 15))
+}
+
+answer_shutdown() { # SIGKILL may be near, so it waits for no saved log: the next run reads those
+  if [[ -e $PSET_DIR/_pset.ended ]]; then
+    ! look || give_back_by_log
+    return
+  fi
+  touch "$shared/shut-down"
+  if look; then
+    may_requeue && ! is_writing_results && requeue && return
+    ! look || scancel "$job"
+  fi
+  rm -f "$shared/shut-down"
+}
+
+is_writing_results() { timeout --foreground -s KILL 0.5 pset log --all --json 2>&1 | grep -qE "$provisional_end"; }
+
+ended_in_spite_of_shutdown() { # that earlier run; sets `end` and `status`
+  local shared=$1 PSET_DIR=$1 PSET_JOB=${1##*pset-}
+  export PSET_JOB
+  if end_in "$shared"; then # an end by exits is the shutdown's own work
+    ((status != 75)) && [[ $end != *": every process has exited" && $end != *": only idle spares are left" ]]
+  else
+    end="the job was ended, and was shut down before it had its status" status=1
+    was_ended
+  fi
 }
 
 requeue() { # Slurm would revive even a job that is being cancelled
@@ -277,7 +306,7 @@ was_ended() { # whether any log at hand has an end, even a provisional one
   local folder
   for folder in "$PSET_DIR" "$shared"/saved.*; do
     pset log --dir "$folder" --all --json 2>&1 || true
-  done | grep -qE '"kind":"end"|"why":"the job was ended,|^pset: .*; one of them ends the job'
+  done | grep -qE "\"kind\":\"end\"|$provisional_end"
 }
 
 await_end() { # as end_in; the arguments are for pset wait
@@ -309,7 +338,8 @@ ignore_signals() { trap '' TERM HUP INT USR1 USR2 XCPU ALRM; } # to stay as long
 has_started() { while read -r node _; do [[ -e $shared/output-$node.log ]] || return; done <"$shared/hosts"; }
 have_exited() { [[ $(squeue --noheader --steps --jobs "$job" --format %j | grep -xE 'daemon|task|launcher' | sort -u) == daemon ]]; }
 end_by_exits() { pset end --by-exits --patience 8760h &>/dev/null; } # a stall is for pset wait to judge
-goes_again() { ((status == 75 && restarts < ${PSET_REQUEUES:-5})) && { [[ ${end-} ]] || ! was_ended; }; }
+may_requeue() { ((restarts < ${PSET_REQUEUES:-5})); }
+goes_again() { ((status == 75)) && may_requeue && { [[ ${end-} ]] || ! was_ended; }; }
 is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
 is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
 is_ending_for() { [[ $(squeue --noheader --jobs "$job" --format %r) == "$1"* ]]; }
@@ -317,6 +347,7 @@ is_lost() { [[ $nodes ]] && ! grep -qxF "$1" <<<"$nodes"; }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
 is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link
 
+provisional_end='"why":"the job was ended,|^pset: .*; one of them ends the job'
 role=${0##*/} copier=pset-output-${SLURM_JOB_ID-}-${SLURM_PROCID-}
 case $role in launcher | task) "$role" "$@"; exit ;; esac
 ignore_signals
@@ -339,8 +370,14 @@ has_disk || exit 2
 export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID
 [[ ! ${SLURM_ARRAY_JOB_ID-} ]] || job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID # not the whole array
 for ((earlier = 0; earlier < restarts; earlier++)); do
-  if cat "pset-$SLURM_JOB_ID.$earlier/succeeded" 2>/dev/null; then exit 0; fi
-  [[ ! -e pset-$SLURM_JOB_ID.$earlier/jobs ]] || cancel_added_jobs "pset-$SLURM_JOB_ID.$earlier/jobs"
+  folder=pset-$SLURM_JOB_ID.$earlier
+  if cat "$folder/succeeded" 2>/dev/null; then exit 0; fi
+  if [[ -e $folder/shut-down ]] && ended_in_spite_of_shutdown "$folder"; then
+    echo "$end"
+    ((status == 0)) || rm "$folder/shut-down" || true # its user may requeue a job that has failed
+    exit "$status"
+  fi
+  [[ ! -e $folder/jobs ]] || cancel_added_jobs "$folder/jobs"
 done
 export PSET_JOB=$SLURM_JOB_ID.$restarts
 export PSET_DIR shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
@@ -388,9 +425,12 @@ keepers=$(awk '{ host[NR] = $1 } END { print host[1], host[int(NR / 2) + 1], $1 
   echo "$line"
   [[ $line != *"Node failure on "* ]] || retire "${line##* }" || true
 done &
-if await_shutdown; then give_up; fi & # at SIGTERM srun kills its step on all nodes, stand-ins included
+# At SIGTERM srun kills its step on all nodes, stand-ins included.
+if await_shutdown; then answer_shutdown || true; fi &
+answer=$!
 
 finish() {
+  [[ ! -e $shared/shut-down ]] || wait $answer || true # the status may be the shutdown's work
   if [[ ! ${adding-} ]] && goes_again; then requeue || true; fi
   exit "$status"
 }

@@ -3,7 +3,7 @@
 - **Found by** a model tester. It came with [the requeue after a shutdown](slurm-first-node-shut-down.md).
 - **Showed as** a second run of a job whose ranks were writing results after `pset_end`.
 - **Cause.** The script looked for `_pset.ended`, which marks only the final end, and only on its own node. A stall after `pset_end`, as when one of two nodes fails, requeued too, already in 0.5.0.
-- **Fix.** Every requeue without a final status first looks for an end, even a provisional one, in this node's log and in all saved ones. It waits up to 3 s for those, or 30 s on a retired first node. The record of a commit lags by a second, so `pset log` now says if one of the entries beyond it ends the job. Without that, 11 of 108 runs still requeued.
+- **Fix.** Every requeue without a final status first looks for an end, even a provisional one, in this node's log and in all saved ones. After a shutdown [the next run reads the saved ones](slurm-shutdown-waits-for-saved-logs.md). The record of a commit lags by a second, so `pset log` now says if one of the entries beyond it ends the job. Without that, 11 of 108 runs still requeued.
 - **A failed attempt** read the log without `--all`, which hides the provisional end.
 - **Cost.** Such a job fails, though another run might have written its results. A requeue waits while up to five logs are read.
 - **Limit.** An end that is in none of those logs is not seen.

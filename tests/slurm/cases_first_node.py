@@ -1,7 +1,10 @@
 """Jobs whose first node, which has the script and its sruns, is lost or retired."""
 
+import os
 import re
+import shutil
 import time
+from pathlib import Path
 
 import pytest
 from slurm_site import (LEAVER, MEMBER, WORKER, cut_off, eventually, left_on_nodes, power_off,
@@ -148,6 +151,64 @@ def test_a_job_is_requeued_if_its_first_node_is_taken_away_alive(submit, how, wo
     job.await_output("has begun", count=2)
 
 
+# Only a second run does the work.
+UNTIL_SIGTERM = {
+    "killed": ["--mpi", "three.toml", "sh", "-c",
+               '[ "$SLURM_RESTART_COUNT" ] && exec touch finished; echo ready; exec sleep 600'],
+    "leaving": ["three.toml", *MEMBER, """
+import signal
+if "SLURM_RESTART_COUNT" in os.environ:
+    open("finished", "w").close(); me.leave(); sys.exit()
+signal.signal(signal.SIGTERM, lambda *_: (me.leave(), os._exit(0)))
+print("ready", flush=True); time.sleep(600)"""]}
+
+
+def shut_down_all(job):
+    job.await_output("ready", count=3)
+    shut_down(*job.nodes())
+    try:
+        job.await_output("forcing job termination")
+        time.sleep(4)  # for an end by exits, and for its log to be saved
+    finally:
+        for node in job.nodes():
+            reboot(node)
+
+
+@pytest.mark.parametrize("ranks, nodes", [("killed", 1), ("leaving", 1), ("leaving", 3)])
+def test_a_job_runs_again_after_a_shutdown_of_all_its_nodes(submit, ranks, nodes):
+    job = submit(f"-N {nodes}", "job.sbatch", *UNTIL_SIGTERM[ranks], tasks=3 // nodes)
+    shut_down_all(job)
+    assert job.exit_status() == 0 and job.restarts() == 1 and (job.folder / "finished").exists()
+
+
+def test_a_shutdown_is_no_success_for_a_job_that_may_not_be_requeued(submit):
+    job = submit("-N 1", "job.sbatch", *UNTIL_SIGTERM["leaving"], tasks=3, PSET_REQUEUES="0")
+    shut_down_all(job)
+    assert_failed_once(job)
+
+
+@pytest.mark.parametrize("retired", [False, True])
+def test_the_requeue_after_a_shutdown_waits_for_nothing(submit, retired):
+    """SIGKILL may follow at any time. Here any sleep of the script's would outlast the test."""
+    (sleep := Path("/run/slurm/no-sleep/sleep")).parent.mkdir(exist_ok=True)
+    sleep.write_text("#!/bin/sh\n[ ! -e no-sleep ] || set 600\n"
+                     f'exec {shutil.which("sleep")} "$@"\n')
+    sleep.chmod(0o755)
+    job = submit("-N 4", "job.sbatch", "three.toml", *WORKER, tasks=1,
+                 PATH=f"{sleep.parent}:{os.environ['PATH']}")
+    job.await_status(r"spares left +1")
+    if retired:
+        retire_first_node(job)
+    (job.folder / "no-sleep").touch()
+    shut_down(job.first_node())
+    try:
+        eventually(job.restarts, 10)
+    finally:
+        (job.folder / "no-sleep").unlink()
+        reboot(job.first_node())
+    job.await_output("has begun", count=2)
+
+
 def assert_failed_once(job):
     assert job.restarts() == 0
     eventually(lambda: not run("squeue", "--noheader"))
@@ -175,7 +236,8 @@ def test_a_finished_job_does_not_run_again_though_its_first_node_lacks_the_end(s
     (job.folder / "go").touch()
     job.await_output("writing")
     take_first_node_away(job, shut_down)
-    assert_failed_once(job)
+    assert job.exit_status() != 0 and not job.state(restarts=1).exists()
+    assert job.output().count("has begun") == 1
 
 
 def test_a_job_whose_script_is_killed_by_its_user_is_not_requeued(submit):

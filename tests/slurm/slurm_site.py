@@ -61,9 +61,10 @@ def power_off(node):
     eventually(lambda: not any(map(is_running, pids)))
 
 
-def shut_down(node):
-    """The first half of a shutdown: everything on it gets SIGTERM."""
-    run("kill", *run("ip", "netns", "pids", node).split(), check=False)
+def shut_down(*nodes):
+    """The first half of a shutdown: everything on them gets SIGTERM."""
+    pids = [pid for node in nodes for pid in run("ip", "netns", "pids", node).split()]
+    run("kill", *pids, check=False)
 
 
 @contextlib.contextmanager
@@ -137,8 +138,11 @@ class Job:
         eventually(lambda: "has begun" in self.output())
         eventually(lambda: re.search(pattern, self.pset("status", check=False), re.S))
 
+    def nodes(self):
+        return [line.split()[0] for line in (self.state() / "hosts").read_text().splitlines()]
+
     def first_node(self):
-        return (self.state() / "hosts").read_text().split()[0]
+        return self.nodes()[0]
 
     def history(self, restarts=0):
         return run("pset", "log", "--dir", self.state(restarts))
