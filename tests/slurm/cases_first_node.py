@@ -227,6 +227,17 @@ def test_a_job_that_is_killed_as_it_writes_results_neither_runs_again_nor_succee
     assert_failed_once(job)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Slurm itself requeues it")
+def test_a_job_whose_only_node_is_set_down_as_it_writes_results_does_not_run_again(submit):
+    job = submit("-N 1", "job.sbatch", "three.toml", *MEMBER,
+                 "me.end(); print('writing', flush=True); time.sleep(600)", tasks=3)
+    job.await_output("writing", count=3)
+    take_first_node_away(job, set_down)
+    eventually(lambda: job.output().count("writing") == 6 or not run("squeue", "--noheader"))
+    if job.state(restarts=1).exists():
+        pytest.fail("it ran again")
+
+
 def test_a_finished_job_does_not_run_again_though_its_first_node_lacks_the_end(submit):
     job = submit("-N 4", "job.sbatch", "three.toml", *LEAVER[:-1], LEAVER[-1].replace(
         "me.leave()", "me.end(); print('writing', flush=True); time.sleep(600)"), tasks=1)

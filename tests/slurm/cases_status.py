@@ -114,6 +114,21 @@ def test_nothing_is_left_though_slurms_sigkill_comes_as_a_node_cleans_up(submit,
         pytest.fail(f"{left} stayed")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no daemon's task cleans up")
+def test_a_job_that_is_cancelled_as_it_starts_leaves_nothing(submit):
+    (slow := Path("/run/slurm/slow-install/install")).parent.mkdir(exist_ok=True)
+    slow.write_text("#!/bin/sh\necho starting; sleep 20\n")
+    slow.chmod(0o755)
+    job = submit("-N 1", "job.sbatch", "one.toml", "true", tasks=1,
+                 PATH=f"{slow.parent}:{os.environ['PATH']}")
+    job.await_output("starting")
+    run("scancel", job.id)
+    eventually(lambda: not run("squeue", "--noheader"))
+    if left := left_on_nodes():
+        run("rmdir", *left)
+        pytest.fail("its folder stays")
+
+
 def test_results_may_be_written_after_the_end(submit):
     job = submit("-w nid001", "job.sbatch", "four.toml", "sh", "-c",
                  "pset end; sleep 8; touch results", tasks=1)
