@@ -1,6 +1,7 @@
 """Slurm's warnings, pauses and requests to stop."""
 
 import os
+import shutil
 import signal
 import sys
 import time
@@ -125,6 +126,24 @@ def test_a_job_that_ends_with_75_at_its_time_limit_is_requeued(default_kill_wait
                  echo ready; while :; do sleep 0.1; done"""
     job = submit("-N 1 --time 1", "job.sbatch", "one.toml", "sh", "-c", program, tasks=1)
     eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 180)
+    assert job.restarts() == 1 and job.exit_status() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it kills pset end")
+def test_the_time_limits_second_sigterm_costs_no_requeue(default_kill_wait, submit):
+    """Slurm's own hits the command's start only now and then, so the test sends one just then."""
+    (hit := Path("/run/slurm/second-sigterm/pset")).parent.mkdir(exist_ok=True)
+    hit.write_text('#!/bin/sh\n[ "$*" != "end --status 75" ] || kill $$\n'
+                   f'exec {shutil.which("pset")} "$@"\n')
+    hit.chmod(0o755)
+    program = """[ "$SLURM_RESTART_COUNT" ] && exec pset end
+                 trap 'exec pset end --status 75' TERM; echo ready; while :; do sleep 0.1; done"""
+    job = submit("-N 1 --time 1", "job.sbatch", "one.toml", "sh", "-c", program, tasks=1,
+                 PATH=f"{hit.parent}:{os.environ['PATH']}")
+    eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 180)
+    assert "ready" in job.output() and "DUE TO TIME LIMIT" in job.output()
+    if not job.restarts():
+        pytest.fail("it was not requeued")
     assert job.restarts() == 1 and job.exit_status() == 0
 
 
