@@ -13,5 +13,18 @@
 - **Left: a signal that is later than the node timeout.** In one run an operator takes a single node away, and the world must go on with a spare. In the other, the rest
   of the job's signals are late. Until they come, all nodes see the same. A longer wait moves that line and delays every such repair, but no finite one removes it; `--node-timeout` sets it.
   `test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoint` is expected to fail.
-- **Left: the MPI library.** Its ranks are the members, so their own exit ends the world. No fix was tried. It would have the daemon hold back a death while the node's launcher is signalled.
+- **Left: the MPI library.** Its ranks are the members, so their own exit ends the world: their neighbours are killed, and other nodes' commits are refused.
   `test_ranks_commit_their_last_checkpoint_though_others_die_of_sigterm_at_once` is expected to fail.
+- **Failed attempt for the MPI library.** A signalled launcher set a flag in its report to the daemon, and went through `JointExit` on the last world that its ranks had met on.
+  Until it left, the daemon held back the closing of its processes' connections, and counted them as alive. That took 30 lines. On three nodes of two ranks:
+
+  | Run | With the attempt |
+  | --- | --- |
+  | Only the launchers are signalled, as in the test | Commits in 6 of 6 runs, and in 6 of 6 with ranks that sum arrays |
+  | The launchers, and at once every rank | Commits in 5 of 6: a death can reach the daemon before the flag |
+  | Every rank, and 20 ms later the launchers | Commits in 0 of 3 |
+  | The other ranks answer with `pset_leave` | Commits in 0 of 6: a leave is a new version too |
+  | One launcher is signalled, its ranks exit with 0 without their results, and 0.5 s later the others call `pset_end(0)` | **The job gets 0** in 3 of 3; without the attempt, 74 |
+
+  The last row is worse than the bug: a log that lacks a death can't fail the job for it. A whole fix would also count held deaths at the end, hold back `pset_leave`,
+  and have the daemon ask the launcher about every death, which delays each repair. None of those was tried.
