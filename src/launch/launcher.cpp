@@ -33,6 +33,12 @@ constexpr int kPatiencesOfAHold = 60;
 
 bool asks_to_leave(int signal) { return !is_warning(signal) && signal != SIGTSTP; }
 
+bool is_failure_of_a_rank(const Event& event) {
+  const auto* exited = std::get_if<RankExited>(&event);
+  const auto* failed = std::get_if<RankFailed>(&event);
+  return (exited && exited->status != 0) || (failed && failed->kind != Ending::Kind::kUnfinalized);
+}
+
 void report_loss(const Output& output, SupervisorLink& supervision) {
   if (std::string why = output.loss(); !why.empty())
     supervision.note_loss({kResultsLost, std::move(why)});
@@ -101,6 +107,7 @@ class Launcher {
     leave(*quit_);
     // The signal that pset run sends at the job's end may come before our news of that end.
     supervision_.serve(current_time());
+    if (quit_->orderly) report_ranks_cut_short(*quit_);
     if (quit_->job_over || supervision_.notice().ended) crew_.spare_detached();
     await_leavers();
     return *quit_;
@@ -134,6 +141,15 @@ class Launcher {
     }
     if (keeper) membership_.reset();
     stay_while([&] { return keeper && keeper->holds_last_copy(); });
+  }
+
+  // The log knows nothing of their failure while we keep their places.
+  void report_ranks_cut_short(Quit quit) {
+    const supervision::Notice& notice = supervision_.notice();
+    if (!were_ranks_cut_short_ || plan_.in_place || notice.world.set != machine_.world().set)
+      return;
+    if (notice.ended && notice.ended->by_program && notice.ended->status == 0)
+      supervision_.note_loss({quit.status, "a signal to a launcher cut its ranks short"});
   }
 
   // A node that can't be heard for the process timeout loses its slots anyway.
@@ -228,6 +244,7 @@ class Launcher {
     bool acted = false;
     for (; !events_.empty() && !quit_; events_.pop_front()) {
       if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
+      if (is_failure_of_a_rank(events_.front())) were_ranks_cut_short_ = true;
       if (const auto* signalled = std::get_if<Signalled>(&events_.front());
           signalled && !ended_with_ && asks_to_leave(signalled->signal))
         joint_exit_.note_signal(current_time(), signalled->signal, machine_.world());
@@ -260,7 +277,7 @@ class Launcher {
                        output_.note_loss("a write to its file hangs");
                        supervision_.owe_output(false);
                      }
-                     has_finished_ = false;
+                     has_finished_ = were_ranks_cut_short_ = false;
                      was_port_taken_ = is_root_port_taken(machine_.world());
                      if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
                      watch_over(machine_.world());
@@ -293,6 +310,7 @@ class Launcher {
   }
 
   void kill_ranks(Time now) {
+    were_ranks_cut_short_ = true;
     // The job would not wait for a node that it has replaced.
     if (gate_.does_output_hang(now)) {
       supervision_.owe_output(true);
@@ -351,7 +369,8 @@ class Launcher {
   std::set<int> owed_to_crew_;  // signals, until the bystander has told who else had them
   Time look_for_locks_at_;
   bool told_of_outage_ = false;
-  bool was_port_taken_ = false;  // as the last world began
+  bool was_port_taken_ = false;        // as the last world began
+  bool were_ranks_cut_short_ = false;  // in the last world
   std::unique_ptr<Membership> membership_;
   std::optional<int> ended_with_;
   std::optional<Quit> quit_;

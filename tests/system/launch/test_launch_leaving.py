@@ -62,23 +62,41 @@ def test_a_rank_that_alone_is_killed_by_sigterm_restarts_its_world(make_cluster)
     assert "was killed by SIGTERM" in nodes.output()
 
 
-def test_a_rank_that_sigterm_kills_just_before_pset_end_fails_the_job(make_cluster):
-    nodes = Nodes(make_cluster(), 2).begin("--node-timeout=10m")
-    nodes.launch_all("--grace=10m", sys.executable, "-uc", """if True:
-        import os, time, pset
+def launch_until_go_ends_the_job(cluster, prelude=""):
+    """Returns the nodes, and rank 1's pid."""
+    nodes = Nodes(cluster, 2).begin("--node-timeout=10m")
+    nodes.launch_all("--grace=10m", sys.executable, "-uc", f"""if True:
+        import os, signal, time, pset
+        me = pset.attach(role=pset.Role.OBSERVER)
+        {prelude}
         if os.environ["PSET_WORLD_RANK"] == "1":
             os.symlink(str(os.getpid()), "victim")
         print("began")
         while not os.path.exists("go"):
             time.sleep(0.02)
-        pset.attach(role=pset.Role.OBSERVER).end(0)""")
+        me.end(0)""")
     nodes.await_words("began", 2)
-    os.kill(int(os.readlink(nodes.folder / "victim")), signal.SIGTERM)
-    with pytest.raises(subprocess.TimeoutExpired):
-        nodes.launchers[2].wait(1)  # for it to see that death before the end
+    return nodes, int(os.readlink(nodes.folder / "victim"))
+
+
+@pytest.mark.parametrize("targets", ["rank", "launcher", "rank launcher"])
+def test_a_rank_that_sigterm_kills_just_before_pset_end_fails_the_job(make_cluster, targets):
+    nodes, victim = launch_until_go_ends_the_job(make_cluster())
+    for target in targets.split():
+        os.kill(victim if target == "rank" else nodes.launchers[2].pid, signal.SIGTERM)
+        eventually(lambda: has_exited(victim))
+        with pytest.raises(subprocess.TimeoutExpired):
+            nodes.launchers[2].wait(0.5)  # for it to see that death before the end
     (nodes.folder / "go").touch()
     assert [nodes.status_of(node) for node in (1, 2)] == [TERMINATED, TERMINATED]
-    assert "rank 1 was killed by SIGTERM" in nodes.output()
+    assert targets != "rank" or "rank 1 was killed by SIGTERM" in nodes.output()
+
+
+def test_ranks_that_finish_in_their_grace_give_the_job_0(make_cluster):
+    nodes, _ = launch_until_go_ends_the_job(
+        make_cluster(), 'signal.signal(signal.SIGTERM, lambda *_: open("go", "w"))')
+    send_away(nodes, 2)
+    assert nodes.status_of(1) == 0
 
 
 KEEPING = "--keep=1M", "--grace=10m", "sh", "-c", f"""
