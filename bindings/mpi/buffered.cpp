@@ -7,6 +7,7 @@
 
 #include "internals.hpp"
 #include "open_mpi.hpp"
+#include "polling_for.hpp"
 
 extern "C" {
 bool ompi_comm_is_proc_active(MPI_Comm comm, int peer, bool is_remote);
@@ -39,6 +40,12 @@ int note_holder(int error, MPI_Request request) {
   holders[request] = peer;
   any_holder = true;
   return error;
+}
+
+bool is_buffer_held_only_for_self() {
+  const std::scoped_lock lock(mutex);
+  return std::ranges::all_of(
+      holders, [](const auto& holder) { return is_alone_in(fields_of(holder.first).comm); });
 }
 
 int look_now_and_then() {
@@ -114,6 +121,12 @@ int mca_pml_base_bsend_request_fini(MPI_Request request) {
   holders.erase(request);
   if (fields_of(request).is_complete()) fields_of(request).status.MPI_ERROR = MPI_SUCCESS;
   return give_back(request);
+}
+
+int mca_pml_base_bsend_detach(void* address, void* size) {
+  static const auto detach = original(mca_pml_base_bsend_detach, __func__);
+  const PollingFor polling(is_buffer_held_only_for_self() ? MPI_COMM_SELF : nullptr);
+  return detach(address, size);
 }
 
 }  // extern "C"

@@ -55,8 +55,15 @@ class Generation : public std::enable_shared_from_this<Generation> {
   }
   // The job has ended, or this process is out of it.
   void mark_as_last() { is_last_ = true; }
-  // Whether it is revoked, and the other members wait for this process to come to a rebuild.
-  bool is_rebuild_due() const { return is_revoked() && !is_released_ && !is_last_; }
+  // Whether it is revoked, and the other members wait for this process to come to a rebuild. That
+  // takes the daemon's word, for which the watcher asks only once this has been called.
+  bool is_rebuild_due() {
+    if (!is_revoked() || is_released_ || is_last_) return false;
+    is_in_question_ = true;
+    return is_awaited_;
+  }
+  bool is_rebuild_in_question() const { return is_in_question_ && !is_last_; }
+  void set_awaited(bool is_awaited) { is_awaited_ = is_awaited; }
   // Whether a rebuild on that set takes its place: by its own handle, or after that was closed.
   bool is_succeeded_on(const std::string& whole) const { return is_released_ && whole == whole_; }
 
@@ -91,6 +98,8 @@ class Generation : public std::enable_shared_from_this<Generation> {
   const std::string whole_;
   std::atomic<bool> is_released_ = false;
   std::atomic<bool> is_last_ = false;
+  std::atomic<bool> is_in_question_ = false;
+  std::atomic<bool> is_awaited_ = false;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::atomic<Phase> phase_ = Phase::kCreating;  // changed under the mutex

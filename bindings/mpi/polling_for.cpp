@@ -29,6 +29,14 @@ bool needs_other_ranks(MPI_Request request) {
   return !is_alone_in(fields.type == RequestFields::kChain ? fields.comm : fields.comm_if_any());
 }
 
+bool may_be_revoked(MPI_Comm comm) {
+  return comm == nullptr || comm == MPI_COMM_NULL || is_revoked(comm);
+}
+
+bool is_of_revoked_call(MPI_Request request) {
+  return needs_other_ranks(request) && may_be_revoked(fields_of(request).comm_if_any());
+}
+
 }  // namespace
 
 bool is_alone_in(MPI_Comm comm) {
@@ -58,6 +66,11 @@ PollingFor::~PollingFor() {
 bool PollingFor::other_ranks() {
   return outermost == nullptr || !is_alone_in(outermost->comm_) ||
          std::ranges::any_of(outermost->requests_, needs_other_ranks);
+}
+
+bool PollingFor::revoked_call() {
+  return outermost == nullptr || may_be_revoked(outermost->comm_) ||
+         std::ranges::any_of(outermost->requests_, is_of_revoked_call);
 }
 
 }  // namespace pset::mpi

@@ -25,6 +25,8 @@ class PollingFor {
 
   // Within a poll: whether this thread's call may be waiting for another rank.
   static bool other_ranks();
+  // The same, unless that wait is known to be on communicators that are not revoked.
+  static bool revoked_call();
 
  private:
   std::span<const MPI_Request> requests_;

@@ -19,6 +19,9 @@ void note_probed(MPI_Message message, MPI_Comm comm) {
   probed[message] = comm;
 }
 
+// A probe that does not block fails once its communicator is revoked, and so waits for nobody.
+MPI_Comm awaited_by_probes_of(MPI_Comm comm) { return is_revoked(comm) ? MPI_COMM_SELF : comm; }
+
 }  // namespace
 
 void forget_probed(MPI_Message message) {
@@ -54,10 +57,9 @@ int mca_pml_ob1_probe(int from, int tag, MPI_Comm comm, MPI_Status* status) {
   return probe(from, tag, comm, status);
 }
 
-// It waits for nobody, and fails once its communicator is revoked.
 int mca_pml_ob1_iprobe(int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
   static const auto probe = original(mca_pml_ob1_iprobe, __func__);
-  const PollingFor polling(MPI_COMM_SELF);
+  const PollingFor polling(awaited_by_probes_of(comm));
   return probe(from, tag, comm, found, status);
 }
 
@@ -72,7 +74,7 @@ int mca_pml_ob1_mprobe(int from, int tag, MPI_Comm comm, MPI_Message* message, M
 int mca_pml_ob1_improbe(int from, int tag, MPI_Comm comm, int* found, MPI_Message* message,
                         MPI_Status* status) {
   static const auto probe = original(mca_pml_ob1_improbe, __func__);
-  const PollingFor polling(MPI_COMM_SELF);
+  const PollingFor polling(awaited_by_probes_of(comm));
   const int error = probe(from, tag, comm, found, message, status);
   if (error == MPI_SUCCESS && *found != 0) note_probed(*message, comm);
   return error;

@@ -40,11 +40,14 @@ class Watcher {
   // Returns the milliseconds until it is due again.
   int move_messages();
   bool is_change_only_foretold();
+  bool is_meeting_expected();
   void note_standstill(Clock::duration turn);
 
   Process& process_;
   std::mutex mutex_;
   Set whole_;
+  std::optional<Set> successor_;            // its newest that is known
+  bool may_be_finishing_ = false;           // that version may have come from a leave
   std::shared_ptr<Generation> generation_;  // empty once released
   std::optional<Clock::time_point> revoked_;
   Clock::time_point moved_at_;

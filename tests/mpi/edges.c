@@ -229,6 +229,65 @@ static void read_in_a_voided_step(int is_split) {
   expect(cells[PIECES - 1] == 7, "a voided read has overwritten what was restored");
 }
 
+static atomic_int has_rebuilt;
+static atomic_int writes;
+
+/* One of its two writes is always open. */
+static void* write_in_turns(void* file) {
+  MPI_Request requests[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  for (; !has_rebuilt; ++writes) {
+    MPI_Request* const request = &requests[writes % 2];
+    EXPECT_TO(0,
+              MPI_Wait(request, MPI_STATUS_IGNORE) ||
+                  MPI_File_iwrite_at(file, 0, cells, writes % 2 ? 9000 : 5000, MPI_INT, request));
+  }
+  EXPECT_TO(0, MPI_Waitall(2, requests, MPI_STATUSES_IGNORE));
+  return NULL;
+}
+
+static void rebuild_beside_a_writer(void) {
+  MPI_File file = MPI_FILE_NULL;
+  MPI_Datatype strided = MPI_DATATYPE_NULL;
+  pthread_t writer = 0;
+  if (rank == 0) {
+    MPI_File_open(MPI_COMM_SELF, "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+    MPI_Type_vector(9000, 1, 2, MPI_INT, &strided);
+    MPI_Type_commit(&strided);
+    MPI_File_set_view(file, 0, MPI_INT, strided, "native", MPI_INFO_NULL);
+    pthread_create(&writer, NULL, write_in_turns, file);
+    while (writes < 2) usleep(1000);
+  }
+  rebuild();
+  has_rebuilt = 1;
+  if (rank == 0) pthread_join(writer, NULL);
+}
+
+/* Each read asks for more than the file has. No wait follows the last before the rebuild. */
+static void reads_past_the_end(void) {
+  MPI_File file = MPI_FILE_NULL;
+  MPI_Datatype strided = MPI_DATATYPE_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Status status;
+  int count = 0;
+  enum { HELD = 10, WANTED = 5000 };
+  MPI_File_open(comms[0], "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  MPI_File_set_size(file, HELD * sizeof(int));
+  MPI_Type_vector(WANTED, 1, 2, MPI_INT, &strided);
+  MPI_Type_commit(&strided);
+  for (int stride = 1; stride <= 2; ++stride) {
+    MPI_File_set_view(file, 0, MPI_INT, stride == 1 ? MPI_INT : strided, "native", MPI_INFO_NULL);
+    for (int start = 0; start <= HELD; start += HELD) {
+      cells[HELD] = 7;
+      EXPECT_TO(0, MPI_File_iread_at(file, start, cells, WANTED, MPI_INT, &request) ||
+                       MPI_Wait(&request, &status) || MPI_Get_count(&status, MPI_INT, &count));
+      expect(count == (HELD - start) / stride && cells[HELD] == 7, "a read has the wrong length");
+    }
+  }
+  MPI_File_read_at_all_begin(file, 0, cells, WANTED, MPI_INT);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  rebuild();
+}
+
 static int count_deletion(MPI_Comm comm, int key, void* count, void* state) {
   (void)comm, (void)key, (void)state;
   ++*(int*)count;
@@ -369,14 +428,36 @@ static void writes_behind_a_lock(void) {
   rebuild();
 }
 
+static MPI_Comm copy_that_is_never_revoked(void) {
+  MPI_Group group = MPI_GROUP_NULL;
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Comm_group(comms[0], &group);
+  EXPECT_TO(0, MPI_Comm_create_from_group(group, "copy", MPI_INFO_NULL, MPI_ERRORS_RETURN, &copy));
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  return copy;
+}
+
 /* Rank 0 dies, and rank 2 waits for what no revocation ends. */
-static void stuck_beside_a_death(void) {
+static void stuck_beside_a_death(const char* call) {
+  MPI_Comm copy = copy_that_is_never_revoked();
+  int found = 0;
   int (*poll)(void) = NULL; /* with which Open MPI's own waits spin */
   *(void**)&poll = dlsym(RTLD_DEFAULT, "opal_progress");
   if (rank == 0) raise(SIGKILL);
   if (rank == 1) pause(); /* it goes with its node, so its rebuild would fail */
-  while (rank == 2) poll();
+  while (rank == 2) {
+    if (strcmp(call, "poll") == 0) poll();
+    if (strcmp(call, "recv") == 0) MPI_Recv(cells, 1, MPI_INT, 4, 0, copy, MPI_STATUS_IGNORE);
+    if (strcmp(call, "iprobe") == 0) MPI_Iprobe(4, 0, copy, &found, MPI_STATUS_IGNORE);
+    if (strcmp(call, "own_iprobe") == 0) MPI_Iprobe(0, 0, MPI_COMM_SELF, &found, MPI_STATUS_IGNORE);
+  }
   rebuild();
+}
+
+static void chat_for_ever(void) {
+  MPI_Comm copy = copy_that_is_never_revoked();
+  for (dprintf(1, "begins\n");; usleep(1000))
+    MPI_Allreduce(&rank, cells, 1, MPI_INT, MPI_SUM, copy);
 }
 
 static void perform(const char* play) {
@@ -393,6 +474,8 @@ static void perform(const char* play) {
   if (strcmp(play, "file_of_longs") == 0) file_of_longs();
   if (strcmp(play, "voided_read") == 0) read_in_a_voided_step(0);
   if (strcmp(play, "voided_split_read") == 0) read_in_a_voided_step(1);
+  if (strcmp(play, "past_the_end") == 0) reads_past_the_end();
+  if (strcmp(play, "writer") == 0) rebuild_beside_a_writer();
   if (strcmp(play, "hook") == 0) hook_across_a_rebuild();
   if (strcmp(play, "scratch_file") == 0) scratch_file();
   if (strcmp(play, "close") == 0) close_without_a_rank();
@@ -402,7 +485,9 @@ static void perform(const char* play) {
   if (strcmp(play, "shared_file") == 0) collectives_on_a_file(1);
   if (strcmp(play, "own_file") == 0) collectives_on_a_file(0);
   if (strcmp(play, "lock") == 0) writes_behind_a_lock();
-  if (strcmp(play, "stuck") == 0 && pset_set_version(whole) == 1) stuck_beside_a_death();
+  if (strncmp(play, "stuck_in_", 9) == 0 && pset_set_version(whole) == 1)
+    stuck_beside_a_death(play + 9);
+  if (strcmp(play, "chat") == 0) chat_for_ever();
   if (strcmp(play, "world") == 0) MPI_Bcast(cells, 1, MPI_INT, 0, MPI_COMM_WORLD);
 }
 

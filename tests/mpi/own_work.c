@@ -78,6 +78,24 @@ static void exchange_with_self(void) {
   EXPECT_TO(0, AND_WAIT(MPI_Comm_idup(own, &copy, &request)) || MPI_Comm_free(&copy));
 }
 
+static void* receive_soon(void* nothing) {
+  usleep(5000);
+  MPI_Recv(cells + CELLS / 2, CELLS / 2, MPI_INT, 0, 0, own, MPI_STATUS_IGNORE);
+  return nothing;
+}
+
+static void send_through_buffer(void) {
+  static int buffer[CELLS];
+  void* detached = NULL;
+  int size = 0;
+  pthread_t receiver = 0;
+  EXPECT_TO(0, MPI_Buffer_attach(buffer, sizeof buffer) ||
+                   MPI_Bsend(cells, CELLS / 2, MPI_INT, 0, 0, own));
+  pthread_create(&receiver, NULL, receive_soon, NULL);
+  EXPECT_TO(0, MPI_Buffer_detach((void*)&detached, &size));
+  pthread_join(receiver, NULL);
+}
+
 static void use_window(int allocates) {
   MPI_Win window = MPI_WIN_NULL;
   MPI_Request request = MPI_REQUEST_NULL;
@@ -104,6 +122,7 @@ static void work_for(double seconds) {
   for (int turn = 0; MPI_Wtime() < end; ++turn, usleep(seconds > 2 ? 1000 : 50000)) {
     if (does("write") || does("iwrite") || does("file_on_copy")) write_file();
     if (does("messages")) exchange_with_self();
+    if (does("buffer")) send_through_buffer();
     if (does("window")) use_window(turn % 2);
     if (does("failing_tests")) look_for_news(turn);
   }

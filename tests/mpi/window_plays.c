@@ -50,7 +50,18 @@ static void tidy_up_shared_window(void) {
                    MPI_Win_free(&window));
 }
 
-/* No rebuild is due: it is done, or this rank has left, or the job has ended. */
+static void await_lock_of_a_leaver(void) {
+  MPI_Win window = MPI_WIN_NULL;
+  void* base = NULL;
+  MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, comms[0], (void*)&base, &window);
+  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+  if (rank == 0) MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == 2) EXPECT_TO(1, MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 2, 0, window));
+  pset_leave(me, PSET_FOREVER);
+}
+
+/* No rebuild is due: it is done, or this rank or another has left, or the job has ended. */
 static void use_old_windows(const char* after) {
   MPI_Win shared = MPI_WIN_NULL;
   MPI_Win wide = MPI_WIN_NULL;
@@ -61,9 +72,17 @@ static void use_old_windows(const char* after) {
   pset_meet(me, whole, 0, PSET_FOREVER, NULL);
   if (strcmp(after, "rebuild") == 0) rebuild();
   if (strcmp(after, "leave") == 0) pset_leave(me, PSET_FOREVER);
-  if (strcmp(after, "end") == 0) pset_end(me, 0, "", PSET_FOREVER);
+  if (strcmp(after, "anothers_leave") == 0 && rank == 0) pset_leave(me, PSET_FOREVER);
+  if (strcmp(after, "late_end") == 0) { /* which follows a new version */
+    pset_result met;
+    MPI_Request request = MPI_REQUEST_NULL;
+    pset_rebuild(me, "coupled", 0, pset_set_version(whole), PSET_FOREVER, &met);
+    EXPECT_TO(1, AND_WAIT(MPI_Irecv(cells, 1, MPI_INT, 0, 0, comms[0], &request)));
+    pset_meet(me, met.set, 0, PSET_FOREVER, NULL);
+  }
+  if (strstr(after, "end")) pset_end(me, 0, "", PSET_FOREVER);
   usleep(300000);
-  const int kind = strcmp(after, "leave") == 0 ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE;
+  const int kind = strstr(after, "leave") ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE;
   EXPECT_TO(0, MPI_Win_lock(kind, 0, 0, shared));
   for (int field = 0; field < 40; ++field, usleep(kind == MPI_LOCK_SHARED ? 40000 : 2000))
     EXPECT_TO(0, MPI_Win_sync(shared) || MPI_Win_flush(0, shared) || MPI_Win_sync(wide));
@@ -71,6 +90,7 @@ static void use_old_windows(const char* after) {
   usleep(1100000);
   EXPECT_TO(0, MPI_Win_sync(shared) || MPI_Win_sync(wide));
   if (strcmp(after, "rebuild") == 0) pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (strcmp(after, "anothers_leave") == 0) pset_leave(me, PSET_FOREVER);
 }
 
 /* Rank 2 waits for rank 0 in that call, and rank 0 dies or rebuilds. */
@@ -352,6 +372,7 @@ static void perform(const char* play) {
   if (strcmp(play, "leaver") == 0) read_from_a_leaver();
   if (strcmp(play, "slow_read") == 0) slow_read();
   if (strncmp(play, "after_", 6) == 0) use_old_windows(play + 6);
+  if (strcmp(play, "leavers_lock") == 0) await_lock_of_a_leaver();
   if (strcmp(play, "tidy_up") == 0) tidy_up_shared_window();
   if (strcmp(play, "contended_lock") == 0 && pset_set_version(whole) == 1) contended_lock();
   if (strcmp(play, "slow_transfer") == 0) slow_transfer();

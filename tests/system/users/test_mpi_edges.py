@@ -68,6 +68,14 @@ def test_a_split_read_of_a_file_does_not_outlast_the_rebuild():
     play("voided_split_read")
 
 
+def test_a_read_past_the_end_of_a_file_ends_and_holds_up_no_rebuild():
+    play("past_the_end")
+
+
+def test_a_thread_that_keeps_writing_its_own_file_holds_up_no_rebuild():
+    play("writer")
+
+
 def test_a_rebuild_runs_no_callback_of_an_attribute_of_mpi_comm_self():
     play("hook")
 
@@ -181,9 +189,27 @@ def test_a_new_version_interrupts_a_wait_on_a_shared_window(call):
     play_on_window(f"shared_{call}", slots=6)
 
 
-@pytest.mark.parametrize("event", ["end", "leave", "rebuild"])
+@pytest.mark.parametrize("event", ["end", "late_end", "leave", "anothers_leave", "rebuild"])
 def test_a_windows_memory_can_be_read_while_no_rebuild_is_due(event):
     play_on_window(f"after_{event}", slots=6)
+
+
+@pytest.mark.xfail(reason="to the other ranks, a loss that shrinks a set looks like a leave",
+                   match="Error: all wait for the rank that spins")
+def test_a_death_that_shrinks_the_set_interrupts_a_spin_on_a_window():
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        layout = job.folder / "shrinking.toml"
+        layout.write_text(mpi_job.SMALL_LAYOUT.read_text().replace(
+            "ranks =", 'on_failure = "shrink", ranks ='))
+        job.start([BIN / "mpi-window-plays", "epoch_sync"], 6, layout)
+        job.await_lines("replacing this node's ranks")
+        job.pset("wait", "--timeout", "5s")
+        assert job.find("^done"), "all wait for the rank that spins"
+
+
+def test_a_wait_for_a_leavers_lock_on_a_shared_window_fails_and_costs_no_rank():
+    play_on_window("leavers_lock", slots=6)
 
 
 def test_a_shared_window_can_be_closed_after_the_revocation():
@@ -251,3 +277,23 @@ def test_a_rank_whose_poll_never_returns_in_a_rebuild_makes_way():
         assert job.find("makes way"), "all wait for the rank that is stuck"
         job.await_lines("^done", 6, unless="WRONG|Signal:")
         assert len(job.find("makes way")) == 1
+
+
+@pytest.mark.xfail(reason="it looks like a rank that waits for its own thread's long work",
+                   match="Error: all wait for the rank that polls")
+def test_a_rank_that_polls_its_own_communicator_for_ever_makes_way():
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        job.start([BIN / "mpi-edges", "stuck_in_own_iprobe"], 6, mpi_job.SMALL_LAYOUT)
+        job.await_lines("replacing this node's ranks")
+        job.pset("wait", "--timeout", "20s")
+        assert job.find("makes way"), "all wait for the rank that polls"
+
+
+def test_messages_that_no_revocation_ends_do_not_put_off_a_restart():
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        job.start([BIN / "mpi-edges", "chat"], 6, mpi_job.SMALL_LAYOUT)
+        job.await_lines("^begins", 6)
+        job.pset("restart").check_returncode()
+        job.await_lines("did not come to pset_mpi_rebuild", unless="WRONG|Signal:")

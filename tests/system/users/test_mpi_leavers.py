@@ -173,7 +173,8 @@ def test_a_spare_that_exits_before_mpi_has_started_takes_only_its_node_away(job,
     assert finish(job) == job.await_exit() == 0
 
 
-def test_ranks_that_stay_stuck_in_mpi_make_way_for_spares(job):
-    job.start([BIN / "mpi-edges", "stuck"], 6, mpi_job.SMALL_LAYOUT)
+@pytest.mark.parametrize("call", ["poll", "recv", "iprobe"])
+def test_ranks_that_stay_stuck_in_mpi_make_way_for_spares(job, call):
+    job.start([BIN / "mpi-edges", f"stuck_in_{call}"], 6, mpi_job.SMALL_LAYOUT)
     job.await_lines("makes way for a spare")
     job.await_lines("replacing this node's ranks", 2)

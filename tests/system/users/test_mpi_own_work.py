@@ -20,7 +20,7 @@ def play(event, work):
 
 
 @pytest.mark.parametrize("work", ["write", "iwrite", "file_on_copy", "messages", "window",
-                                  "failing_tests"])
+                                  "buffer", "failing_tests"])
 def test_ranks_that_have_left_may_go_on_with_their_own_work(work):
     play("leave", work)
 
