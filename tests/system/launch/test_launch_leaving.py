@@ -99,6 +99,17 @@ def test_ranks_that_finish_in_their_grace_give_the_job_0(make_cluster):
     assert nodes.status_of(1) == 0
 
 
+@pytest.mark.xfail(reason="it looks like a rank that has finished in its grace",
+                   match="AssertionError: the job has succeeded")
+def test_a_rank_that_answers_sigterm_with_0_just_before_pset_end_has_not_finished(make_cluster):
+    nodes, victim = launch_until_go_ends_the_job(
+        make_cluster(), "signal.signal(signal.SIGTERM, lambda *_: os._exit(0))")
+    nodes.launchers[2].terminate()
+    eventually(lambda: has_exited(victim))
+    (nodes.folder / "go").touch()
+    assert nodes.status_of(1) != 0, "the job has succeeded"
+
+
 KEEPING = "--keep=1M", "--grace=10m", "sh", "-c", f"""
     [ $PSET_RESTARTS = 0 ] || exec echo rank $PSET_WORLD_RANK finds $(cat $PSET_KEEP/last/state)
     echo state $PSET_WORLD_RANK >$PSET_KEEP/next/state; {BIN}/pset keep 10; exec sleep 600"""
