@@ -61,6 +61,18 @@ static void await_lock_of_a_leaver(void) {
   pset_leave(me, PSET_FOREVER);
 }
 
+/* Rank 2 waits for a flag that nobody sets, and the job is ended. */
+static void spin_across_the_end(void) {
+  MPI_Win window = MPI_WIN_NULL;
+  void* base = NULL;
+  MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, comms[0], (void*)&base, &window);
+  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+  MPI_Win_lock_all(0, window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank == 2) spin_on_window(window, "sync");
+  pset_end(me, 0, "", PSET_FOREVER);
+}
+
 /* No rebuild is due: it is done, or this rank or another has left, or the job has ended. */
 static void use_old_windows(const char* after) {
   MPI_Win shared = MPI_WIN_NULL;
@@ -373,6 +385,7 @@ static void perform(const char* play) {
   if (strcmp(play, "slow_read") == 0) slow_read();
   if (strncmp(play, "after_", 6) == 0) use_old_windows(play + 6);
   if (strcmp(play, "leavers_lock") == 0) await_lock_of_a_leaver();
+  if (strcmp(play, "spin_across_the_end") == 0) spin_across_the_end();
   if (strcmp(play, "tidy_up") == 0) tidy_up_shared_window();
   if (strcmp(play, "contended_lock") == 0 && pset_set_version(whole) == 1) contended_lock();
   if (strcmp(play, "slow_transfer") == 0) slow_transfer();

@@ -208,6 +208,17 @@ def test_a_death_that_shrinks_the_set_interrupts_a_spin_on_a_window():
         assert job.find("^done"), "all wait for the rank that spins"
 
 
+@pytest.mark.xfail(reason="it looks like a rank that reads its results",
+                   match="Error: the job waits for the rank that spins")
+def test_the_jobs_end_interrupts_a_spin_on_a_shared_window():
+    with mpi_job.MpiJob() as job:
+        job.callback(lambda: print(*job.lines, sep="\n"))
+        job.start([BIN / "mpi-window-plays", "spin_across_the_end"], 6, mpi_job.SMALL_LAYOUT,
+                  slots=6)
+        job.await_lines("^done", 5, unless="WRONG|Signal:")
+        assert job.await_last_line(5), "the job waits for the rank that spins"
+
+
 def test_a_wait_for_a_leavers_lock_on_a_shared_window_fails_and_costs_no_rank():
     play_on_window("leavers_lock", slots=6)
 
