@@ -62,3 +62,17 @@ Then `bench/world/lost-node --count 10` and `tests/mpi/keep-times --jobs 1 --rou
 | A repair during a copy | 36, 46, 38 | 47, 50, 44 |
 
 From a world's first `main` to its last now takes about 40 ms, against 20, and copies are slower. Neither was traced to a fix.
+
+## With the fixes of handovers, file requests and shared windows
+
+The first method again, with `--rounds 9`. Cores were stolen for 1, 158 and 39 s in the newer runs, against 0, 23 and 10, and the first two rows rise with that.
+Whether the newer code also adds to it is not known.
+
+| Case | 0.5.0 | 6026f0a |
+| --- | --- | --- |
+| A crash, 2,500 nodes | 60, 67, 67 (87) | 66, 157, 89 (188) |
+| A lost node, 2,500 nodes, on loopback | 677, 679, 668 (703) | 682, 763, 681 (780) |
+| The MPI library, a kill | 50, 61, 81 (87) | 37, 43, 43 (47) |
+| The MPI library, a silent node | 696, 674, 682 (712) | 2,115, 2,088, 2,046 (2,215) |
+| Restarting, a kill | 149, 168, 172 (180) | 170, 181, 175 (186) |
+| Restarting, a silent node | 1,229, 1,086, 1,141 (1,251) | 2,272, 2,239, 2,223 (2,306) |

@@ -323,3 +323,34 @@ def test_a_side_set_that_shrinks_costs_no_checkpoint(make_cluster):
     nodes.await_spares(1)
     send_away(nodes, 2)
     check_the_next_world_has_a_checkpoint(nodes, 2)
+
+
+@pytest.mark.xfail(reason="after the end, ranks may take any time",
+                   raises=subprocess.TimeoutExpired)
+def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin()
+    subprocess.run(["mpicc.mpich", "-xc", "-", "-o", nodes.folder / "model", "-I", ROOT / "include",
+                    "-L", BIN.parent / "lib", f"-Wl,-rpath,{BIN.parent}/lib", "-lpset"],
+                   check=True, text=True, input="""#include <mpi.h>
+        #include <pset.h>
+        #include <signal.h>
+        #include <stdio.h>
+        #include <unistd.h>
+        int main(void) {
+          int rank;
+          pset_process* me;
+          pset_options options = PSET_OPTIONS_INIT;
+          options.role = PSET_ROLE_OBSERVER;
+          MPI_Init(0, 0);
+          MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+          if (rank == 0 && !pset_attach(&options, PSET_FOREVER, &me))
+            pset_end(me, 0, "", PSET_FOREVER);
+          MPI_Barrier(MPI_COMM_WORLD);
+          puts("ended");
+          fflush(stdout);
+          if (rank == 1) sleep(1), raise(SIGKILL);
+          return MPI_Finalize();
+        }""")
+    nodes.launch_all("--grace=1s", "./model")
+    nodes.await_words("ended", 2)
+    assert nodes.launchers[1].wait(15) == 128 + signal.SIGKILL
