@@ -9,7 +9,7 @@ import sys
 
 import pytest
 from harness import BIN, ROOT, eventually, has_exited
-from launched_nodes import TWO_RANKS, Nodes
+from launched_nodes import TWO_RANKS, Nodes, loading_everywhere
 
 TERMINATED = 128 + signal.SIGTERM
 FOUR_RANKS = '[[set]]\nname = "coupled"\nranks = "0-3"\n'
@@ -354,3 +354,30 @@ def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
     nodes.launch_all("--grace=1s", "./model")
     nodes.await_words("ended", 2)
     assert nodes.launchers[1].wait(15) == 128 + signal.SIGKILL
+
+
+@pytest.mark.xfail(reason="$PSET_KEEP leads through the launcher's descriptor",
+                   match="AssertionError: its files have gone")
+def test_a_rank_has_its_files_until_it_dies_with_its_launcher(make_cluster, tmp_path, preload):
+    """pset's SIGKILL waits while there is a gate."""
+    slow = preload(r"""#include <signal.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int kill(pid_t pid, int signal) {
+          while (signal == SIGKILL && access("%s/gate", F_OK) == 0) usleep(1000);
+          return syscall(SYS_kill, pid, signal);
+        }""" % tmp_path)
+    nodes = Nodes(make_cluster(), 2).begin("--node-timeout=10m")
+    nodes.launch_all("--keep=1M", "sh", "-c", """echo $PSET_KEEP >keep$PSET_WORLD_RANK
+                     echo $$ >pid$PSET_WORLD_RANK; echo began; exec sleep 600""",
+                     prefix=loading_everywhere(slow))
+    nodes.await_words("began", 2)
+    keep, rank = ((nodes.folder / name).read_text().strip() for name in ("keep0", "pid0"))
+    assert os.path.isdir(keep)
+    (gate := tmp_path / "gate").touch()
+    try:
+        nodes.launchers[1].kill()
+        nodes.launchers[1].wait()
+        assert os.path.isdir(keep) or has_exited(int(rank)), "its files have gone"
+    finally:
+        gate.unlink()
