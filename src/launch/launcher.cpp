@@ -301,7 +301,10 @@ class Launcher {
                    },
                    [&](Confirm) { membership_->confirm(); },
                    [&](const GiveWay& how) { gate_.step_aside(machine_.world(), how); },
-                   [&](Linger) { membership_->linger(); },
+                   [&](Linger) {
+                     were_ranks_cut_short_ = true;  // whatever they exit with
+                     membership_->linger();
+                   },
                    [&](const EndJob& job) { membership_->end_job(job.end); },
                    [&](const Say& say) { output_.say(say.text); },
                    [&](Quit quit) { quit_ = quit; },

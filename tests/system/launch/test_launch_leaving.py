@@ -92,15 +92,13 @@ def test_a_rank_that_sigterm_kills_just_before_pset_end_fails_the_job(make_clust
     assert targets != "rank" or "rank 1 was killed by SIGTERM" in nodes.output()
 
 
-def test_ranks_that_finish_in_their_grace_give_the_job_0(make_cluster):
+def test_ranks_that_finish_in_their_grace_give_the_job_their_signal(make_cluster):
     nodes, _ = launch_until_go_ends_the_job(
         make_cluster(), 'signal.signal(signal.SIGTERM, lambda *_: open("go", "w"))')
     send_away(nodes, 2)
-    assert nodes.status_of(1) == 0
+    assert nodes.status_of(1) == TERMINATED
 
 
-@pytest.mark.xfail(reason="it looks like a rank that has finished in its grace",
-                   match="AssertionError: the job has succeeded")
 def test_a_rank_that_answers_sigterm_with_0_just_before_pset_end_has_not_finished(make_cluster):
     nodes, victim = launch_until_go_ends_the_job(
         make_cluster(), "signal.signal(signal.SIGTERM, lambda *_: os._exit(0))")
