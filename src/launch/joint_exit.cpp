@@ -2,15 +2,38 @@
 
 #include <csignal>
 
+#include "launch/submit.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::launch {
+
+void JointExit::begin() {
+  fence_.reset();
+  has_joined_ = has_passed_on_ = are_all_signalled_ = are_ranks_gone_ = false;
+}
+
+bool JointExit::serve(Time now, const World& world, const WorldState& logged) {
+  if (logged.set != world.set || !logged.current || plan_.in_place) return false;
+  const bool is_logged = std::ranges::count(logged.signals, SIGTERM, &SignalAsked::signal) > 0;
+  if (is_logged && !has_joined_) return join(now, world), true;
+  if (!fence_ || are_all_signalled_ || now < deadline_ || std::exchange(has_passed_on_, true))
+    return false;
+  deadline_ = now + plan_.policy.signal_spread();
+  if (!is_logged && !request_.is_out())
+    submit(request_, plan_.dir, {WorldNote{world.set, SignalAsked{SIGTERM, world.set.name}}});
+  return false;
+}
 
 void JointExit::note_signal(Time now, int signal, const World& world) {
   if (std::exchange(is_signalled_, true)) {
     if (signal == SIGINT) fence_.reset();
     return;
   }
+  join(now, world);
+}
+
+void JointExit::join(Time now, const World& world) {
+  if (std::exchange(has_joined_, true)) return;
   // In place the ranks are the members, so their own exit ends the world.
   if (plan_.in_place || world.local.size() == world.size()) return;
   Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, ~world.stamp, true});
@@ -21,8 +44,7 @@ void JointExit::note_signal(Time now, int signal, const World& world) {
 }
 
 void JointExit::note_ranks_gone() {
-  are_ranks_gone_ = true;
-  if (are_all_signalled_) enter_fence();
+  if (!std::exchange(are_ranks_gone_, true) && are_all_signalled_) enter_fence();
 }
 
 void JointExit::watch(Poller& poller) {

@@ -89,6 +89,8 @@ class Launcher {
       gate_.serve(current_time());
       gate_.note_slow_start(current_time(), crew_.start_delay());
       serve_watchdog();
+      if (joint_exit_.serve(current_time(), machine_.world(), supervision_.notice().world))
+        events_.emplace_back(WindDown{});
       serve_outage(current_time());
       // Before the failures that it may explain.
       if (interfaces_.take_change(machine_.world().ips)) events_.emplace_front(Flapped{});
@@ -153,8 +155,10 @@ class Launcher {
   }
 
   // A node that can't be heard for the process timeout loses its slots anyway.
-  [[nodiscard]] bool may_others_be_saving() const {
-    return joint_exit_.awaits_others(current_time()) && !supervision_.notice().ended &&
+  [[nodiscard]] bool may_others_be_saving() {
+    const Time now = current_time();
+    std::ignore = joint_exit_.serve(now, machine_.world(), supervision_.notice().world);
+    return joint_exit_.awaits_others(now) && !supervision_.notice().ended &&
            !is_over(machine_.world().set) && supervision_.out_of_touch_for() < plan_.frozen_limit;
   }
 
@@ -255,8 +259,10 @@ class Launcher {
       // Here, since a Met that is ahead of it in the queue shuts the gate.
       if (auto* tick = std::get_if<Tick>(&events_.front()); tick && !gate_.is_open())
         tick->lease.clear_at = kNever;
-      if (auto* gone = std::get_if<RanksGone>(&events_.front()))
+      if (auto* gone = std::get_if<RanksGone>(&events_.front())) {
         gone->lacked_port = was_port_taken_ || has_root_port_a_listener(machine_.world());
+        joint_exit_.note_ranks_gone();
+      }
       const Time now = current_time();
       const Clocks clocks{now, now.time_since_epoch() + supervision_.notice().clock_offset};
       for (Event& event : membership_->interpret(std::move(events_.front()))) {
@@ -281,6 +287,7 @@ class Launcher {
                      was_port_taken_ = is_root_port_taken(machine_.world());
                      if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
                      watch_over(machine_.world());
+                     joint_exit_.begin();
                      gate_.begin(machine_.world(), start, current_time());
                      crew_.start(machine_.world(), membership_->world_file(), start.last_status);
                    },

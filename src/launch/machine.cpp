@@ -96,7 +96,7 @@ void Machine::on(Met& met) {
   spent_.clear();
   uses_network_ = false;
   lost_files_ = false;
-  lost_touch_ = false;
+  lost_touch_ = winding_down_ = false;
   doubtful_until_ = {};
   started_ = clocks_.now;
   if (world_.restarts > 0 && is_spokesman()) {
@@ -289,6 +289,14 @@ void Machine::on(Signalled signalled) {
   }
 }
 
+// The leaver's new version, or the end of the grace, kills what is left.
+void Machine::on(WindDown /*down*/) {
+  if (phase_ != Phase::kRunning || exit_status_ || std::exchange(winding_down_, true)) return;
+  note({Kind::kOvertaken});
+  signal_due_ = clocks_.now + policy_.grace;
+  effects_.emplace_back(SignalRanks{SIGTERM});
+}
+
 void Machine::on(Tick tick) {
   leased_until_ = tick.lease.until;
   job_held_ = tick.held;
@@ -342,7 +350,7 @@ void Machine::note(Ending ending, Duration ago) {
 
 void Machine::fail(const Ending& ending, Duration ago) {
   // What a rank dies of after it has aborted is no news.
-  if (spent_.contains(ending.rank)) return;
+  if (spent_.contains(ending.rank) || winding_down_) return;
   if (ending.kind == Kind::kAborted || ending.kind == Kind::kDisconnected)
     spent_.insert(ending.rank);
   if (ending_.is_failure() && ending_.rank == ending.rank) return;
@@ -392,7 +400,7 @@ void Machine::leave(int status, int signal) {
   if (phase_ == Phase::kKilling || signal == SIGKILL) return kill_ranks();
   in_phase_ = {};
   effects_.emplace_back(Linger{});
-  effects_.emplace_back(SignalRanks{signal});
+  if (!winding_down_ || signal != SIGTERM) effects_.emplace_back(SignalRanks{signal});
   // Ranks that we have stopped may be of a world that is over, so they still wait for a majority.
   if (phase_ == Phase::kRunning) continue_ranks();
 }

@@ -111,6 +111,9 @@ struct Signalled {
   int signal = 0;
 };
 
+// Another launcher of the running world is leaving at a signal that has not come here.
+struct WindDown {};
+
 // Comes after each Met, and by Machine::deadline().
 struct Tick {
   Lease lease;           // of the last Met's world
@@ -121,7 +124,7 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
 using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked,
                            Confirmed, JobEnded, Unfit, Signalled, Tick, FilesRemoved,
-                           CheckpointKept, LockHeld, MustStay>;
+                           CheckpointKept, LockHeld, MustStay, WindDown>;
 
 // ---- Effects ----
 
@@ -261,6 +264,7 @@ class Machine {
   void on(const JobEnded& ended);
   void on(const Unfit& unfit);
   void on(Signalled signalled);
+  void on(WindDown);
   void on(Tick tick);
 
   [[nodiscard]] bool has_same_members(const World& next) const;
@@ -323,6 +327,7 @@ class Machine {
   bool in_first_world_ = false;    // of the job, this launcher had a part
   bool has_run_ = false;           // ranks of an earlier world did, here
   bool asked_ = false;             // by a signal, to leave
+  bool winding_down_ = false;      // the ranks have had SIGTERM for another node's sake
   bool job_over_ = false;
   bool finishing_ = false;  // the job has succeeded, and ranks may take their time over results
   std::optional<int> exit_status_;  // once the node is leaving

@@ -1,5 +1,7 @@
 #include "planning/serve.hpp"
 
+#include <csignal>
+
 #include <utility>
 
 #include "directory/family.hpp"
@@ -269,8 +271,13 @@ class Server {
   [[nodiscard]] Result<> complete(WorldNote& note) const {
     if (const auto* asked = std::get_if<RestartAsked>(&note.what))
       return check_reason(asked->reason);
-    if (auto* asked = std::get_if<SignalAsked>(&note.what))
+    if (auto* asked = std::get_if<SignalAsked>(&note.what)) {
+      // Thousands of leaving launchers may ask at once.
+      if (asked->signal == SIGTERM &&
+          std::ranges::count(directory_.world().signals, SIGTERM, &SignalAsked::signal) > 0)
+        return fail(PSET_CONFLICT, "the world is winding down already");
       return check_name(asked->set).and_then([&] { return find_ranks(*asked, note.world); });
+    }
     const auto* hang = std::get_if<HangSeen>(&note.what);
     // Launchers count each logged hang as a crash.
     if (hang != nullptr && directory_.world().hung)

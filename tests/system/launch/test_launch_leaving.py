@@ -152,8 +152,6 @@ def test_a_spare_that_was_never_in_a_world_takes_copies_and_hands_them_on(make_c
     check_every_rank_finds_its_state(nodes, 3)
 
 
-@pytest.mark.xfail(reason="a launcher that has had no signal takes the leave for a fault",
-                   match="AssertionError: nothing was saved")
 def test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoint(make_cluster):
     nodes = Nodes(make_cluster(), 2).begin().launch_all("--grace=10m", "bash", "-c", """
         [ $PSET_WORLD_RANK = 0 ] || { echo began; exec sleep 600; }
@@ -165,6 +163,18 @@ def test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoin
     nodes.launchers[1].terminate()
     nodes.status_of(1)
     assert "saved" in nodes.output().splitlines(), "nothing was saved"
+
+
+def test_a_signal_to_one_launcher_lets_the_world_commit_and_go_on_with_a_spare(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin().launch_all("--grace=10m", "bash", "-c", f"""
+        [ $PSET_RESTARTS = 0 ] || exec echo it finds $PSET_CHECKPOINT
+        [ $PSET_WORLD_RANK = 0 ] || {{ echo began; exec sleep 600; }}
+        trap 'sleep 3; {BIN}/pset checkpoint 7; exit 0' TERM
+        echo began; while :; do sleep 0.05; done""")
+    nodes.await_words("began", 2)
+    nodes.await_spares(1)
+    send_away(nodes, 2)
+    assert nodes.status_of(1) == 0 and nodes.output().count("it finds 7") == 2
 
 
 def hasty(words, grace="3s"):
