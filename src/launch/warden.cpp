@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include "fence/labelled_file.hpp"
+#include "launch/environment.hpp"
 #include "launch/group_ties.hpp"
 #include "launch/preload/executable.hpp"
 #include "launch/proc_files.hpp"
@@ -103,6 +105,31 @@ void be_backstop(pid_t warden, LeaseGuard& guard) {
   if (!released) kill_all_below(signals, note);
 }
 
+// $PSET_KEEP leads through a descriptor of the launcher's, which ranks outlive for a moment. So
+// they get a path through one of ours.
+class KeptRoot {
+ public:
+  [[nodiscard]] std::string reroute(const std::string& path) {
+    constexpr std::string_view kFolder = "/fd/";
+    theirs_ = path.substr(0, path.find('/', path.find(kFolder) + kFolder.size()));
+    follow();
+    return ours_ ? path_of(ours_) + path.substr(theirs_.size()) : path;
+  }
+
+  // The launcher makes the folder again if /dev/shm is emptied.
+  void follow() {
+    struct stat facts {};
+    if (theirs_.empty() || (fstat(ours_.get(), &facts) == 0 && facts.st_nlink > 0)) return;
+    Descriptor root(open(theirs_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (root && ours_) dup3(root.get(), ours_.get(), O_CLOEXEC);
+    if (!ours_) ours_ = std::move(root);
+  }
+
+ private:
+  std::string theirs_;
+  Descriptor ours_;
+};
+
 class Warden {
  public:
   Warden(pid_t backstop, const Permit& permit, Reports reports, std::vector<Wire> wires)
@@ -124,6 +151,7 @@ class Warden {
       poller.run(kTieInterval);
       take_signals(signals_);
       tie_groups();
+      if (!dismissed_) kept_.follow();
       if (!reap(note) && std::exchange(owes_none_left_, false)) tell(NoneLeft{});
     }
     kill_all_below(signals_, note);
@@ -170,6 +198,8 @@ class Warden {
                     .shares_session = true};
     for (const std::string& setting : order.settings) add_setting(command.variables, setting);
     for (const auto& [number, file] : files_) command.descriptors[number] = file.get();
+    if (const auto keep = command.variables.find("PSET_KEEP"); keep != command.variables.end())
+      keep->second = kept_.reroute(keep->second);
     std::string& setting = command.variables[kLauncherVariable];
     reports_.name_as_warden(setting);
     return ties_.make().and_then([&](GroupTie&& tie) {
@@ -196,6 +226,7 @@ class Warden {
   std::map<int, Descriptor> files_;  // of the next order
   std::map<std::string, Linkage> linkages_;
   GroupTies ties_;
+  KeptRoot kept_;
   Time sweep_at_;
   bool dismissed_ = false;
   bool owes_none_left_ = false;

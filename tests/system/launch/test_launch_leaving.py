@@ -364,8 +364,6 @@ def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
     assert nodes.launchers[1].wait(15) == 128 + signal.SIGKILL
 
 
-@pytest.mark.xfail(reason="$PSET_KEEP leads through the launcher's descriptor",
-                   match="AssertionError: its files have gone")
 def test_a_rank_has_its_files_until_it_dies_with_its_launcher(make_cluster, tmp_path, preload):
     """pset's SIGKILL waits while there is a gate."""
     slow = preload(r"""#include <signal.h>
