@@ -1,5 +1,7 @@
 #include "keep/deposits.hpp"
 
+#include <sys/sysinfo.h>
+
 #include "keep/folder.hpp"
 
 namespace pset::keep {
@@ -18,6 +20,15 @@ uint64_t bytes_in(const fs::path& folder) {
     if (!error) bytes += size;
   }
   return bytes;
+}
+
+// Between worlds, a part of the memory that is free is better spent on the only copy of some files.
+uint64_t spare_bytes_in(const fs::path& root) {
+  struct sysinfo memory {};
+  std::error_code unknown;
+  const uint64_t room = fs::space(root, unknown).available;
+  if (unknown || sysinfo(&memory) != 0) return 0;
+  return std::min<uint64_t>(room, uint64_t{memory.freeram} * memory.mem_unit) / 4;
 }
 
 }  // namespace
@@ -74,7 +85,8 @@ bool Deposits::make_room_for(const Deposit& offered) {
     if (part.id < offered.committed && !discard(part, offered)) return false;
     if (part.id == id) bytes += bytes_in(store_.path_of(part));
   }
-  return id >= store_.committed() && bytes <= kPartsPerSlot * slots_ * limit_bytes_;
+  return id >= store_.committed() &&
+         bytes <= std::max(kPartsPerSlot * slots_ * limit_bytes_, spare_bytes_in(store_.root()));
 }
 
 // False if a world has the store.

@@ -295,8 +295,6 @@ def test_a_spare_that_took_copies_without_its_daemon_hands_them_on(make_cluster)
     check_the_next_world_has_a_checkpoint(nodes, 2)
 
 
-@pytest.mark.xfail(reason="a launcher's memory is bounded",
-                   match="AssertionError: the checkpoint is lost")
 def test_leavers_hand_over_more_than_the_others_shares(make_cluster):
     full = [word.replace("=1M", "=8") for word in hasty(KEEPING)]
     nodes = Nodes(make_cluster(), 5).begin(layout=FOUR_RANKS.replace("0-3", "0-4"))
