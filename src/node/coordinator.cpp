@@ -9,10 +9,9 @@
 namespace pset {
 namespace {
 
-std::string first_batch(const Log& log, Duration wall_time, bool may_lack_commits) {
+std::string first_batch(const Log& log, bool may_lack_commits) {
   if (!may_lack_commits) return {};
-  const NodeId self(log.term().value % kMaxNodes);
-  return encode(Batch{{Change{.skip = skip_versions(log.genesis(), self, wall_time)}}});
+  return encode(Batch{{Change{.skip = skip_versions(log.membership().incarnation(), log.term())}}});
 }
 
 }  // namespace
@@ -22,7 +21,7 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, L
     : log_(log),
       applier_(applier),
       patience_(patience),
-      replicator_(log, patience, now, wall_time, first_batch(log, wall_time, may_lack_commits)),
+      replicator_(log, patience, now, wall_time, first_batch(log, may_lack_commits)),
       grantor_(std::move(grantor)),
       judge_(log.membership(), applier.directory(), patience, log.term(), now),
       next_entry_(applier.directory()),

@@ -1,7 +1,7 @@
 // Where version numbers go on after commits may have been lost.
 //
-// The lost entries may hold an earlier skip, of which no disk shows a trace. So a skip takes a
-// *row* of a million numbers that follows from its coordinator's clock and seat alone.
+// The lost entries may hold an earlier skip, of which no disk shows a trace, and a clock can show
+// the same time twice. So a skip draws its *row* of a million numbers from a hundred million.
 #pragma once
 
 #include "agreement/entry.hpp"
@@ -9,8 +9,7 @@
 
 namespace pset {
 
-// `wall_time` is the time since the Unix epoch.
-[[nodiscard]] VersionSkip skip_versions(const Genesis& genesis, NodeId coordinator,
-                                        Duration wall_time);
+// No two skips have both the same `coordinator`, which is random, and the same `term`.
+[[nodiscard]] VersionSkip skip_versions(Incarnation coordinator, Term term);
 
 }  // namespace pset

@@ -58,11 +58,6 @@ def test_a_huge_repair_leaves_time_for_beats():
     check(SCRIPTS.with_name("test_planning"), "AHugeRepair")
 
 
-@pytest.mark.xfail(reason="only its clock and seat tell a skip from a lost one", match="skip_at")
-def test_a_clock_that_is_set_back_repeats_no_skip():
-    check(SCRIPTS.with_name("test_node"), "AClockThatIsSetBack")
-
-
 def play_hiccups(seed):
     subprocess.run([BIN / "pset-sim", "--seed", seed, "--nodes", "9", "--faults", "cut briefly",
                     "lie to probes", "lose a fifth", "restart at once", "starve", "stall",
