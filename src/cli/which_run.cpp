@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/duration.hpp"
+#include "base/fresh_name.hpp"
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
 #include "cli/output.hpp"
@@ -101,7 +102,7 @@ void await_successor(const fs::path& dir, Duration patience) {
   const auto may_be_ours = [&] {
     return check_job(dir, claim, Intent::kTakePart) && check_owner(dir);
   };
-  if (patience == Duration::zero() || !may_be_ours()) return;
+  if (patience == Duration::zero() || is_fresh_name(claim.name()) || !may_be_ours()) return;
   const Result<JobNote> first = read_job_note(dir);
   const JobId run = run_id_in(dir);
   if (!end_shown_in(dir)) return;

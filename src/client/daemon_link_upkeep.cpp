@@ -1,6 +1,7 @@
 // What the keeper's thread does with a link.
 #include <algorithm>
 
+#include "base/fresh_name.hpp"
 #include "client/daemon_link.hpp"
 #include "client/exit_report.hpp"
 #include "client/last_entries.hpp"
@@ -110,7 +111,8 @@ void DaemonLink::take_notes(Time now) {
 }
 
 void DaemonLink::connect(Time now, Poller& poller) {
-  if (intent_ == Intent::kJoin && holds_another_runs_end(directory_, claim_.run))
+  const bool name_tells = claim_.run == JobId() && is_fresh_name(claim_.name());
+  if (intent_ == Intent::kJoin && !name_tells && holds_another_runs_end(directory_, claim_.run))
     return await_next_run(now, poller);
   if (adopt(now, poller, connect_to_job(directory_, kClientSocket, claim_, intent_))) return;
   if (!check_job(directory_, claim_, Intent::kLook)) return;

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/fresh_name.hpp"
 #include "base/address.hpp"
 #include "base/own_folder.hpp"
 #include "base/stride.hpp"
@@ -67,6 +68,7 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
 
 void note_refusal(const std::filesystem::path& dir, const Error& error) {
   if (error.status != PSET_CONFLICT || is_contested(dir)) return;
+  if (const auto holder = read_job_note(dir); holder && is_fresh_name(holder->identity.name)) return;
   // A local cluster has addresses of its own, so this daemon can't be a second job's.
   if (id_of(dir / ".." / kClusterLockName)) return;
   if (const Result<Descriptor> folder = open_own_folder(dir))
@@ -102,14 +104,15 @@ Result<> check_address(const DaemonOptions& options) {
 
 // Without a name, a new job's empty daemon is byte for byte an earlier job's after a reboot.
 Result<> check_named(const DaemonOptions& options) {
-  if (!options.job.name.empty() || options.allow_unnamed) return {};
+  const bool is_schedulers = !options.claim.scheduled.empty() && !options.job.name.empty();
+  if (is_fresh_name(options.job.name) || is_schedulers || options.allow_unnamed) return {};
   const Result<bool> begun = has_log_of(options.dir, options.job);
   if (!begun || *begun) return begun.map([](bool) {});
   // The rest of its script must not take an earlier job's end for its own.
   if (holds_an_end(options.dir)) keep_callers_out(options, Obstacle::kAnEnd);
   return fail(PSET_BAD_ARGUMENT,
-              "the job needs a name: export PSET_JOB=NAME for its daemons and processes, with a "
-              "new one for each run; to join a job that has none, give --allow-unnamed");
+              "the job needs a name that no other run has: export PSET_JOB=$(pset name) once, for "
+              "its daemons and processes; to do without, give --allow-unnamed");
 }
 
 Result<> settle_in(const DaemonOptions& options, const DirectoryLock& lock, Logger& logger) {

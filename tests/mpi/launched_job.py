@@ -25,7 +25,7 @@ name=$0 address=$1 folder=$2; shift 2
 echo; read -r cabled
 hostname $name; mount -t tmpfs none /dev/shm; mount -t sysfs none /sys
 ip link set lo up; ip address add $address/24 dev eth0; ip link set eth0 up
-export PSET_JOB=trial
+export PSET_JOB=trial+0000000000000001
 psetd --dir $folder/$name --listen $address --hosts-file $folder/hosts --key $folder/key \
   ${VIA:+--via $VIA} 2>$folder/$name.log &
 status=0; pset launch --dir $folder/$name "$@" || status=$?

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 
+#include "base/fresh_name.hpp"
 #include "cli/commands.hpp"
+#include "wire/key.hpp"
 #include "cli/commands/site_files.hpp"
 #include "wire/resolver.hpp"
 
@@ -92,9 +94,21 @@ int hosts(const Context& context, const HostsOptions& options) {
   return kExitOk;
 }
 
+struct NameOptions {
+  std::string stem = "job";
+};
+
+int print_name(const Context& context, const NameOptions& options) {
+  context.out.print({{"name", fresh_name(options.stem, random_id())}},
+                    [](const Json& made) { return made["name"].get<std::string>() + '\n'; });
+  return kExitOk;
+}
+
 }  // namespace
 
 void add_hosts(Commands& commands) {
+  auto [naming, name] = commands.add("name", "Print a name for one run, for PSET_JOB", print_name);
+  naming.add_option("stem", name.stem, "What the name begins with");
   auto [app, options] = commands.add("hosts", "Print a hosts file for psetd, with racks", hosts);
   CLI::Option* list =
       app.add_option("list", options.list, "The job's hosts, as in $SLURM_JOB_NODELIST");

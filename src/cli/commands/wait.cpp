@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/duration.hpp"
+#include "base/fresh_name.hpp"
 #include "cli/commands.hpp"
 #include "cli/commands/empty_watch.hpp"
 #include "cli/daemons.hpp"
@@ -363,7 +364,8 @@ class NodeWatch {
         remote_->watch(kLookInterval) && (remote_->has_job() || !finds_no_majority(hosts));
     // This node has missed that end, but it is older than this command all the same.
     const bool is_meant = meant_ != JobId() || sure_at_ == Time() || remote_->was_in_time() ||
-                          patience_ == Duration::zero() || is_part_of_a_rank(run());
+                          patience_ == Duration::zero() || is_part_of_a_rank(run()) ||
+                          is_fresh_name(note_->identity.name);
     if (remote_->end() && !is_meant) {
       std::this_thread::sleep_for(kLookInterval);
       return {.lost = Error{PSET_CONFLICT, no_new_run(dir_, run()).what()}};
@@ -423,6 +425,10 @@ int wait(const Context& context, const WaitOptions& options) {
     claim_run(id);
     await_run(context.dir, id, for_the_start);
   } else if (!in_rank && !is_shelved(context.dir)) {
+    // Whoever gives neither a name nor an id has not said which run is meant.
+    if (const JobClaim claim = JobClaim::from_environment();
+        !cluster && claim.name().empty() && for_the_start != Duration() && has_had_daemon(context.dir))
+      must(check_job(context.dir, claim, Intent::kJoin));
     cluster ? nodes.await_next_run(for_the_start) : await_successor(context.dir, for_the_start);
   }
   NodeWatch node(context.dir, options.patience, id);

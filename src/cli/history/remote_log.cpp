@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/address.hpp"
+#include "base/fresh_name.hpp"
 #include "base/lists.hpp"
 #include "base/stride.hpp"
 #include "cli/failure.hpp"
@@ -37,7 +38,10 @@ Address with_free_port(Address address) {
 }  // namespace
 
 RemoteLog::RemoteLog(const JobNote& note, JobId job, std::vector<Address> peers, Index known)
-    : job_(job), peers_(std::move(peers)), known_(known) {
+    : job_(job),
+      peers_(std::move(peers)),
+      has_one_run_(is_fresh_name(note.identity.name)),
+      known_(known) {
   Identity self = must(launch::identity_in(note));
   PSET_ASSERT(uv_loop_init(&loop_) == 0);
   try {
@@ -102,7 +106,7 @@ void RemoteLog::seek_job(Time now, Address from, JobId job, const Pong& pong) {
   answered_ = true;
   if (job == JobId()) {
     seen_empty_.insert(from);
-  } else if (pong.ended && !seen_empty_.contains(from)) {
+  } else if (pong.ended && !seen_empty_.contains(from) && !has_one_run_) {
     seen_ended_.insert(job);
   } else if (pong.ended) {
     take_up(now, job, from);

@@ -54,6 +54,7 @@ class RemoteLog final : private Transport::Receiver {
   std::unique_ptr<Transport> transport_;
   JobId job_;
   std::vector<Address> peers_;
+  bool has_one_run_;  // under its name, so any end is the one that is meant
   std::set<Address> seen_empty_;
   std::set<JobId> seen_ended_;             // their coordinators may beat on, if they were cut off
   std::map<JobId, Address> seen_beating_;  // in this watch()
