@@ -7,14 +7,20 @@
 
 #include "local/rank_report.hpp"
 
+// The preloaded library of tasks has it.
+extern "C" [[gnu::weak, gnu::visibility("default")]] void pset_sees_stops();
+
 namespace pset {
 namespace {
+
+void report_unseen_stops();
 
 std::atomic<pid_t> attached = 0;  // a child after fork has not
 sockaddr_un supervisor;
 
 void report_exit(int status, void* /*argument*/) {
   if (attached != ::getpid()) return;
+  report_unseen_stops();
   launch::send_report(supervisor, {launch::Report::Kind::kCallsExit, W_EXITCODE(status & 0xff, 0)});
 }
 
@@ -32,6 +38,14 @@ void tell_task(launch::Report report, int flags) {
   launch::send_report(launch::report_address(before_socket + 1), report, flags);
 }
 
+// Such a program may have been told to stop. It shows that it has finished by leaving.
+void report_unseen_stops() {
+  struct sigaction action {};
+  ::sigaction(SIGTERM, nullptr, &action);
+  if (pset_sees_stops == nullptr && action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN)
+    tell_task({launch::Report::Kind::kToldToStop, SIGTERM}, MSG_DONTWAIT);
+}
+
 [[gnu::constructor]] void announce() { report_that_it_may_attach(true); }
 
 }  // namespace
@@ -41,6 +55,7 @@ void report_that_it_may_attach(bool may) {
 }
 
 void report_attachment(JobId job, ProcessId process) {
+  report_unseen_stops();
   tell_task({launch::Report::Kind::kAttached, static_cast<int32_t>(process.value),
              static_cast<int32_t>(job.value)},
             MSG_DONTWAIT);

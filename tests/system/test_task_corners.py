@@ -106,8 +106,7 @@ UNLOADED = "os.environ.pop('LD_PRELOAD', 0) and os.execv(sys.executable, sys.ori
 
 @pytest.mark.parametrize("first, last", [
     (SIGNALFD, "os.read(file, 1024)"), (SIGNALFD, "select.select([file], [], [])"),
-    pytest.param(f"{UNLOADED}; signal.signal(15, lambda *_: mark('stop'))", "until('stop')",
-                 marks=pytest.mark.xfail(reason="nothing sees it", match="assert 0 == 143")),
+    (f"{UNLOADED}; signal.signal(15, lambda *_: mark('stop'))", "until('stop')"),
     ("signal.signal(15, lambda *_: mark('stop'))", "until('stop')"),
     ("signal.pthread_sigmask(signal.SIG_BLOCK, [15])", "signal.sigwait([15])")],
     ids=["signalfd", "polled", "static", "handler", "sigwait"])

@@ -33,6 +33,8 @@ void tell_exit(int status, void* /*argument*/) {
 
 }  // namespace
 
+PSET_EXPORTED void pset_sees_stops() {}
+
 PSET_EXPORTED void _Exit(int status) noexcept {  // NOLINT(bugprone-reserved-identifier)
   tell_exit(status, nullptr);
   next__exit()(status);
