@@ -34,9 +34,10 @@ void JointExit::note_signal(Time now, int signal, const World& world) {
 
 void JointExit::join(Time now, const World& world) {
   if (std::exchange(has_joined_, true)) return;
-  // In place the ranks are the members, so their own exit ends the world.
-  if (plan_.in_place || world.local.size() == world.size()) return;
-  Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, ~world.stamp, true});
+  if (world.local.size() == world.size()) return;
+  // In place, the Keeper has ~stamp.
+  const uint64_t tag = ~world.stamp ^ (plan_.in_place ? 1 : 0);
+  Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, tag, true});
   if (!fence) return;
   fence_ = *std::move(fence);
   deadline_ = now + plan_.policy.signal_spread();

@@ -86,6 +86,7 @@ class Launcher {
       crew_.serve(current_time());
       leavers_.serve(current_time());
       if (plan_.in_place) follow_rebuilds();
+      if (plan_.in_place) let_ranks_go();
       gate_.serve(current_time());
       gate_.note_slow_start(current_time(), crew_.start_delay());
       serve_watchdog();
@@ -157,9 +158,27 @@ class Launcher {
   // A node that can't be heard for the process timeout loses its slots anyway.
   [[nodiscard]] bool may_others_be_saving() {
     const Time now = current_time();
-    std::ignore = joint_exit_.serve(now, machine_.world(), supervision_.notice().world);
+    std::ignore = joint_exit_.serve(now, last_world(), supervision_.notice().world);
     return joint_exit_.awaits_others(now) && !supervision_.notice().ended &&
-           !is_over(machine_.world().set) && supervision_.out_of_touch_for() < plan_.frozen_limit;
+           !is_over(last_world().set) && supervision_.out_of_touch_for() < plan_.frozen_limit;
+  }
+
+  [[nodiscard]] const World& last_world() const {
+    return plan_.in_place ? rebuilt_ : machine_.world();
+  }
+
+  // In place the ranks are the members, so they must outlast the others' last commit themselves.
+  void let_ranks_go() {
+    RankBoard& board = *plan_.board;
+    if (!board.is_leaving || board.may_go) return;
+    const auto is_saving = [&](const RankEntry& rank) { return rank.at_work && !rank.is_done; };
+    if (!is_over(rebuilt_.set) && !supervision_.notice().ended) {
+      if (std::ranges::any_of(std::span(board.ranks).first(plan_.slots), is_saving)) return;
+      joint_exit_.note_ranks_gone();
+      const Keeper* keeper = crew_.keeper();
+      if (may_others_be_saving() || (keeper && keeper->unsettled())) return;
+    }
+    board.may_go = true;
   }
 
   [[nodiscard]] bool is_over(const SetName& world) const {
@@ -250,8 +269,10 @@ class Launcher {
       if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
       if (is_failure_of_a_rank(events_.front())) were_ranks_cut_short_ = true;
       if (const auto* signalled = std::get_if<Signalled>(&events_.front());
-          signalled && !ended_with_ && asks_to_leave(signalled->signal))
-        joint_exit_.note_signal(current_time(), signalled->signal, machine_.world());
+          signalled && !ended_with_ && asks_to_leave(signalled->signal)) {
+        if (plan_.in_place && signalled->signal == SIGTERM) plan_.board->is_leaving = true;
+        joint_exit_.note_signal(current_time(), signalled->signal, last_world());
+      }
       const HandedCrashes& handed = supervision_.notice().world.handed;
       if (auto* met = std::get_if<Met>(&events_.front());
           met && met->world.restarts == handed.restarts)

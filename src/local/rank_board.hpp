@@ -21,12 +21,17 @@ struct RankEntry {
   // Odd while the rank owes no rebuild: it is in one, its last has succeeded, or it has closed its
   // handle. A failed call changes it, as does data for a revoked call. 0 if it can't reach this.
   std::atomic<uint64_t> rebuilds;
+  // It would have died of SIGTERM, or has called exit() since, and waits for `may_go`.
+  std::atomic<bool> is_done;
   std::array<HeldPlace, 64> places;  // one for each open handle
 };
 
 struct RankBoard {
   // For how long a connection to a member may go unanswered. There is no limit while it is 0.
   std::atomic<int64_t> silence_limit_ms;
+  // The launcher has had SIGTERM. A death would end the world, in which others may be saving.
+  std::atomic<bool> is_leaving;
+  std::atomic<bool> may_go;
   std::array<RankEntry, std::tuple_size_v<ProgressMarks>> ranks;  // by PSET_LOCAL_RANK
 };
 

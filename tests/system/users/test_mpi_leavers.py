@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -120,17 +121,19 @@ def test_a_job_ends_though_a_leave_has_cut_a_slower_ranks_last_call(job):
     assert "has not ended" not in waited.stderr
 
 
-@pytest.mark.xfail(reason="the first rank's death ends the world",
-                   match="AssertionError: the last checkpoint is lost")
 @pytest.mark.parametrize("savers", [1, 2], ids=["a-neighbour-dies", "other-nodes-ranks-die"])
-def test_ranks_commit_their_last_checkpoint_though_others_die_of_sigterm_at_once(job, savers):
+@pytest.mark.parametrize("first", ["launchers", "ranks"])
+def test_ranks_commit_their_last_checkpoint_though_others_die_of_sigterm_at_once(
+        job, savers, first):
     job.start([BIN / "mpi-leavers", "saves", savers], 6, mpi_job.SMALL_LAYOUT,
               flags=["--grace=10m"])
     job.await_lines("awaits SIGTERM", 6)
-    ranks = [Path("/proc", match[1]) for match in job.find(rf"^rank [{savers}-5]: pid (\d+)")]
+    if first == "ranks":
+        for match in job.find(r"^rank [0-5]: pid (\d+)"):
+            os.kill(int(match[1]), signal.SIGTERM)
+        time.sleep(0.02)
     for launcher in job.launchers:
         launcher.terminate()
-    eventually(lambda: not any(rank.exists() for rank in ranks))
     with contextlib.suppress(subprocess.TimeoutExpired):
         job.launchers[0].wait(3)  # for the world to end, if it would
     (job.folder / "write").touch()
