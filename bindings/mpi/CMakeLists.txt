@@ -5,7 +5,7 @@ add_library(pset_mpi STATIC abort.cpp api.cpp blueprint.cpp buffered.cpp chains.
                             idup_tags.cpp launcher.cpp links.cpp open_mpi.cpp partitioned.cpp
                             polling_for.cpp probed.cpp start.cpp transfers.cpp waits.cpp watcher.cpp
                             windows.cpp
-                            ${PROJECT_SOURCE_DIR}/src/launch/preload/context_ids.cpp)
+                            ${PROJECT_SOURCE_DIR}/src/inject/mpi_fixes/context_ids.cpp)
 add_library(pset::mpi ALIAS pset_mpi)
 target_include_directories(pset_mpi PUBLIC include PRIVATE ${PROJECT_SOURCE_DIR}/src)
 # Two libraries that Open MPI is built on. They must be the very copies that it uses.

@@ -2,7 +2,7 @@
 #include "cli/commands.hpp"
 #include "cli/run/sweeper.hpp"
 #include "client/exit_report.hpp"
-#include "launch/warden.hpp"
+#include "proctrack/reaper.hpp"
 
 int main(int argc, char** argv) {
   using namespace pset::cli;

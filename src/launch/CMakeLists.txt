@@ -1,8 +1,12 @@
 pset_library(launch pset::static pset_fence pset_keep pset_storage pset_wire Threads::Threads util
              PkgConfig::hwloc)
+# These folders still include one another, so they are one library.
+foreach(folder ../os ../proctrack ../wrapper affinity policy pmi environment stdio membership world
+               node)
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)
+  target_sources(pset_launch PRIVATE ${sources})
+endforeach()
 
-add_subdirectory(libpmi)
-add_subdirectory(preload)
 if(PSET_PMIX)
   add_subdirectory(pmix)
 endif()

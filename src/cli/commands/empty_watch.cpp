@@ -2,7 +2,7 @@
 
 #include "base/address.hpp"
 #include "cli/daemons.hpp"
-#include "launch/peer_watch.hpp"
+#include "launch/membership/quorum_watch.hpp"
 #include "local/job_note.hpp"
 
 namespace pset::cli {

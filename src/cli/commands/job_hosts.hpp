@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "launch/binder.hpp"
+#include "launch/affinity/binding.hpp"
 #include "local/admin.hpp"
 
 namespace pset::cli {

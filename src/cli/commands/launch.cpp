@@ -17,14 +17,14 @@
 #include "cli/run/launch_flags.hpp"
 #include "cli/run/local_cluster.hpp"
 #include "cli/which_run.hpp"
-#include "launch/environment.hpp"
-#include "launch/interfaces.hpp"
-#include "launch/launcher.hpp"
-#include "launch/libraries.hpp"
-#include "launch/peer_watch.hpp"
-#include "launch/process.hpp"
+#include "launch/environment/linked_libraries.hpp"
+#include "launch/environment/mpi_settings.hpp"
+#include "launch/membership/quorum_watch.hpp"
+#include "launch/node/launcher.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
+#include "os/network_watch.hpp"
+#include "os/spawn.hpp"
 
 namespace pset::cli {
 namespace {

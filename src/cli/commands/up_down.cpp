@@ -7,7 +7,7 @@
 #include "cli/run/local_cluster.hpp"
 #include "cli/which_run.hpp"
 #include "cli/words.hpp"
-#include "launch/plan.hpp"
+#include "launch/policy/options.hpp"
 #include "storage/data_directory.hpp"
 
 namespace pset::cli {

@@ -15,7 +15,7 @@
 #include "cli/run/local_cluster.hpp"
 #include "cli/run/run_status.hpp"
 #include "cli/which_run.hpp"
-#include "launch/peer_watch.hpp"
+#include "launch/membership/quorum_watch.hpp"
 #include "local/end_note.hpp"
 #include "wire/port_survey.hpp"
 
@@ -426,8 +426,9 @@ int wait(const Context& context, const WaitOptions& options) {
     await_run(context.dir, id, for_the_start);
   } else if (!in_rank && !is_shelved(context.dir)) {
     // Whoever gives neither a name nor an id has not said which run is meant.
-    if (const JobClaim claim = JobClaim::from_environment();
-        !cluster && claim.name().empty() && for_the_start != Duration() && has_had_daemon(context.dir))
+    if (const JobClaim claim = JobClaim::from_environment(); !cluster && claim.name().empty() &&
+                                                             for_the_start != Duration() &&
+                                                             has_had_daemon(context.dir))
       must(check_job(context.dir, claim, Intent::kJoin));
     cluster ? nodes.await_next_run(for_the_start) : await_successor(context.dir, for_the_start);
   }

@@ -8,7 +8,7 @@
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
 #include "client/handles.hpp"
-#include "launch/process.hpp"
+#include "os/spawn.hpp"
 
 namespace pset::cli {
 namespace {

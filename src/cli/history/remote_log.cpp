@@ -10,7 +10,7 @@
 #include "cli/failure.hpp"
 #include "cli/history/job_log.hpp"
 #include "directory/applied_state.hpp"
-#include "launch/peer_watch.hpp"
+#include "launch/membership/quorum_watch.hpp"
 
 namespace pset::cli {
 namespace {

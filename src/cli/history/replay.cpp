@@ -5,7 +5,7 @@
 
 #include "cli/words.hpp"
 #include "keep/machine.hpp"
-#include "launch/in_place_machine.hpp"
+#include "launch/policy/in_place_recovery.hpp"
 
 namespace pset::cli {
 namespace {

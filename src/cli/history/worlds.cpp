@@ -3,7 +3,7 @@
 #include "base/duration.hpp"
 #include "base/overloaded.hpp"
 #include "client/options.hpp"
-#include "launch/plan.hpp"
+#include "launch/policy/options.hpp"
 
 namespace pset::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "directory/directory.hpp"
-#include "launch/ending.hpp"
+#include "launch/policy/exit_cause.hpp"
 
 namespace pset::cli {
 

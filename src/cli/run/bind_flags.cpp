@@ -3,7 +3,7 @@
 #include <map>
 
 #include "cli/failure.hpp"
-#include "launch/cpu_mask.hpp"
+#include "os/cpu_mask.hpp"
 
 namespace pset::cli {
 namespace {

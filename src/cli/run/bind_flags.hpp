@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "launch/binder.hpp"
+#include "launch/affinity/binding.hpp"
 
 namespace pset::cli {
 

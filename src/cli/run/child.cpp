@@ -11,7 +11,7 @@
 
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
-#include "launch/proc_files.hpp"
+#include "os/procfs.hpp"
 
 namespace pset::cli {
 namespace {

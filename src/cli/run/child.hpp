@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "launch/group_ties.hpp"
-#include "launch/process.hpp"
+#include "os/spawn.hpp"
+#include "proctrack/group_kill.hpp"
 
 namespace pset::cli {
 

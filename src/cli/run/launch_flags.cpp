@@ -10,10 +10,10 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/words.hpp"
-#include "launch/environment.hpp"
-#include "launch/input_source.hpp"
-#include "launch/library_note.hpp"
-#include "launch/process.hpp"
+#include "launch/environment/linked_libraries.hpp"
+#include "launch/environment/mpi_settings.hpp"
+#include "launch/stdio/input_recording.hpp"
+#include "os/spawn.hpp"
 
 namespace pset::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include "cli/run/bind_flags.hpp"
 #include "cli/run/unattended_flags.hpp"
 #include "directory/layout.hpp"
-#include "launch/plan.hpp"
+#include "launch/policy/options.hpp"
 
 namespace pset::cli {
 

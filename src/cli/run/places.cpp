@@ -5,7 +5,7 @@
 #include "directory/needs.hpp"
 #include "directory/slot.hpp"
 #include "directory/wholeness.hpp"
-#include "launch/process.hpp"
+#include "os/spawn.hpp"
 
 namespace pset::cli {
 namespace {

@@ -6,8 +6,8 @@
 #include "base/pidfd.hpp"
 #include "cli/failure.hpp"
 #include "cli/run/child.hpp"
-#include "launch/environment.hpp"
-#include "launch/proc_files.hpp"
+#include "launch/environment/mpi_settings.hpp"
+#include "os/procfs.hpp"
 
 namespace pset::cli {
 namespace {

@@ -9,9 +9,9 @@
 #include <map>
 #include <set>
 
-#include "launch/process.hpp"
-#include "launch/reports.hpp"
 #include "local/supervision.hpp"
+#include "os/spawn.hpp"
+#include "wrapper/report_socket.hpp"
 
 namespace pset::cli {
 

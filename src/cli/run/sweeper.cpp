@@ -8,7 +8,7 @@
 
 #include "cli/daemons.hpp"
 #include "cli/failure.hpp"
-#include "launch/leftovers.hpp"
+#include "proctrack/linger.hpp"
 
 namespace pset::cli {
 namespace {

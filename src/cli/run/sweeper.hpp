@@ -2,7 +2,7 @@
 // does that only for the process groups that the supervisor has seen and had descriptors for.
 #pragma once
 
-#include "launch/helper.hpp"
+#include "os/helper_process.hpp"
 
 namespace pset::cli {
 

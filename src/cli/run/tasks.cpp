@@ -9,10 +9,10 @@
 #include "cli/run/run_status.hpp"
 #include "cli/words.hpp"
 #include "directory/job_status.hpp"
-#include "launch/proc_files.hpp"
-#include "launch/verdict.hpp"
-#include "launch/warnings.hpp"
+#include "os/procfs.hpp"
 #include "wire/stream.hpp"
+#include "wrapper/rank_outcome.hpp"
+#include "wrapper/warning_delivery.hpp"
 
 namespace pset::cli {
 namespace {

@@ -11,9 +11,9 @@
 #include "cli/run/child.hpp"
 #include "cli/run/program_exits.hpp"
 #include "cli/run/sweeper.hpp"
-#include "launch/bystander.hpp"
-#include "launch/leftovers.hpp"
-#include "launch/supervisor_link.hpp"
+#include "local/supervision_client.hpp"
+#include "os/signal_witness.hpp"
+#include "proctrack/linger.hpp"
 
 namespace pset::cli {
 

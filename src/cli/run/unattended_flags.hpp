@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "launch/plan.hpp"
+#include "launch/policy/options.hpp"
 
 namespace pset::cli {
 

@@ -4,7 +4,7 @@
 
 #include <pmix_server.h>
 
-#include "launch/pmix/address_book.hpp"
+#include "launch/pmix/in_place_addresses.hpp"
 #include "launch/pmix/task_queue.hpp"
 
 namespace pset::launch {

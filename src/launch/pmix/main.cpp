@@ -10,11 +10,11 @@
 #include <span>
 
 #include "base/overloaded.hpp"
-#include "launch/connection.hpp"
 #include "launch/pmix/in_place_server.hpp"
 #include "launch/pmix/info_list.hpp"
 #include "launch/pmix/registration.hpp"
-#include "launch/process.hpp"
+#include "os/framed_socket.hpp"
+#include "os/spawn.hpp"
 
 namespace pset::launch {
 namespace {

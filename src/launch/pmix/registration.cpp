@@ -7,7 +7,7 @@
 #include <array>
 #include <climits>
 
-#include "launch/pmix/doorman.hpp"
+#include "launch/pmix/accept_filter.hpp"
 #include "launch/pmix/info_list.hpp"
 
 namespace pset::launch {

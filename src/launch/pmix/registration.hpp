@@ -3,7 +3,7 @@
 
 #include <pmix.h>
 
-#include "launch/pmix_messages.hpp"
+#include "launch/pmi/pmix_process.hpp"
 
 namespace pset::launch {
 

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "base/descriptor.hpp"
-#include "launch/poller.hpp"
+#include "os/poll_set.hpp"
 
 namespace pset::launch {
 

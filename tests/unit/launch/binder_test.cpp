@@ -1,4 +1,4 @@
-#include "launch/binder.hpp"
+#include "launch/affinity/binding.hpp"
 
 #include <gmock/gmock.h>
 

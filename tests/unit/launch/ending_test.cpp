@@ -1,12 +1,12 @@
-#include "launch/ending.hpp"
+#include "launch/policy/exit_cause.hpp"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <csignal>
 
-#include "launch/process.hpp"
-#include "launch/world.hpp"
+#include "launch/policy/world.hpp"
+#include "os/spawn.hpp"
 
 namespace pset::launch {
 namespace {

@@ -1,4 +1,4 @@
-#include "launch/hook.hpp"
+#include "os/shell_command.hpp"
 
 #include <gtest/gtest.h>
 #include <poll.h>

@@ -1,4 +1,4 @@
-#include "launch/in_place_machine.hpp"
+#include "launch/policy/in_place_recovery.hpp"
 
 #include <gtest/gtest.h>
 

@@ -6,8 +6,8 @@
 #include <cstring>
 
 #include "base/overloaded.hpp"
-#include "launch/machine.hpp"
-#include "launch/process.hpp"
+#include "launch/policy/group_lifecycle.hpp"
+#include "os/spawn.hpp"
 
 namespace pset::launch {
 

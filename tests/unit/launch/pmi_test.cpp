@@ -4,8 +4,8 @@
 #include <random>
 #include <sstream>
 
-#include "launch/pmi_server.hpp"
-#include "launch/process_mapping.hpp"
+#include "launch/pmi/pmi_server.hpp"
+#include "launch/pmi/process_mapping.hpp"
 
 namespace pset::launch {
 namespace {

@@ -1,9 +1,9 @@
-#include "launch/proc_files.hpp"
+#include "os/procfs.hpp"
 
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-#include "launch/process.hpp"
+#include "os/spawn.hpp"
 #include "support/results.hpp"
 
 namespace pset::launch {

@@ -1,8 +1,8 @@
-#include "launch/program.hpp"
+#include "wrapper/rank_history.hpp"
 
-#include "launch/reports.hpp"
 #include "support/results.hpp"
 #include "wire/stream.hpp"
+#include "wrapper/report_socket.hpp"
 
 namespace pset::launch {
 namespace {

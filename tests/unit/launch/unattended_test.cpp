@@ -3,9 +3,9 @@
 #include <random>
 
 #include "directory/world_state.hpp"
-#include "launch/hang_clock.hpp"
-#include "launch/retries.hpp"
-#include "launch/suspicion.hpp"
+#include "launch/policy/bad_node.hpp"
+#include "launch/policy/hang_clock.hpp"
+#include "launch/policy/retry_backoff.hpp"
 
 namespace pset::launch {
 namespace {

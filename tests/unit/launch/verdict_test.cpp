@@ -1,14 +1,14 @@
 // Scripts are drawn at random and played to a RankProgram as the reports that they would cause. The
 // expected verdict comes from the script alone.
-#include "launch/verdict.hpp"
+#include "wrapper/rank_outcome.hpp"
 
 #include <sys/wait.h>
 
 #include <random>
 
-#include "launch/preload/static_mpi.hpp"
-#include "launch/program.hpp"
+#include "inject/common/elf_scan.hpp"
 #include "support/results.hpp"
+#include "wrapper/rank_history.hpp"
 
 namespace pset::launch {
 namespace {

@@ -1,4 +1,4 @@
-#include "launch/warnings.hpp"
+#include "wrapper/warning_delivery.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>

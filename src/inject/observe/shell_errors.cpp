@@ -1,0 +1,179 @@
+#include "inject/observe/shell_errors.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <climits>
+#include <cstdio>
+#include <string_view>
+#include <utility>
+
+#include "inject/common/elf_scan.hpp"
+#include "inject/common/report.hpp"
+
+namespace pset::mend {
+namespace {
+
+PSET_NEXT(write);
+PSET_NEXT(strerror);
+PSET_NEXT(setenv);  // Bash has one of its own, which does not work before its main()
+
+bool is_wrapper = false;  // this process, and it is a shell
+pid_t wrapper = 0;        // and not a child that it has forked
+pid_t failed_to_exec = 0;
+pid_t complained = 0;  // of a file
+
+bool is_shell(std::string_view name) {
+  constexpr std::array<std::string_view, 9> kShells{"sh",    "bash", "dash", "ash", "ksh",
+                                                    "ksh93", "zsh",  "csh",  "tcsh"};
+  return std::ranges::count(kShells, name) > 0;
+}
+
+bool has_shell_for_parent() {
+  std::array<char, 32> link{};
+  std::array<char, PATH_MAX> file{};
+  std::snprintf(link.data(), link.size(), "/proc/%d/exe", ::getppid());
+  return ::readlink(link.data(), file.data(), file.size() - 1) > 0 &&
+         is_shell(::basename(file.data()));
+}
+
+// So it is for timeout, flock, strace and whatever else only passes a command on.
+bool is_word_of_parent(std::string_view command) {
+  std::array<char, 32> path{};
+  std::snprintf(path.data(), path.size(), "/proc/%d/cmdline", ::getppid());
+  FILE* const words = std::fopen(path.data(), "re");
+  if (words == nullptr) return false;
+  char* word = nullptr;
+  size_t room = 0;
+  bool found = false;
+  while (!found && ::getdelim(&word, &room, '\0', words) > 0) found = word == command;
+  std::free(word);
+  std::fclose(words);
+  return found;
+}
+
+// Programs probe for tools with `sh -c`, as system() does. Such a shell is no wrapper, and nor is
+// any below it. The mark names the rank, since a probe may start a job of its own.
+[[gnu::constructor]] void find_role(int count, char** words) {
+  constexpr const char* kProbeMark = "PSET_PROBE";
+  if (launcher().setting[0] == '\0' || !is_shell(program_invocation_short_name)) return;
+  const char* const rank = launcher().setting.data();
+  const char* const mark = std::getenv(kProbeMark);
+  if (mark != nullptr && std::strcmp(mark, rank) == 0) return;
+  is_wrapper = count < 3 || words[1] != std::string_view("-c") || ::getpgrp() == ::getpid() ||
+               has_shell_for_parent() || is_word_of_parent(words[2]);
+  wrapper = ::getpid();
+  if (!is_wrapper) next_setenv()(kProbeMark, rank, 1);
+}
+
+bool is_or_may_start_mpi(std::string_view image) {
+  using std::string_view_literals::operator""sv;
+  constexpr std::array kStarters{"\0execv"sv, "\0execl"sv, "\0posix_spawn"sv, "\0system\0"sv,
+                                 "\0popen\0"sv};
+  const auto names = [&](std::string_view call) {
+    return ::memmem(image.data(), image.size(), call.data(), call.size()) != nullptr;
+  };
+  return !image.starts_with(ELFMAG) || launch::mpi_in_image(image) != launch::Linkage::kNone ||
+         std::ranges::any_of(kStarters, names);
+}
+
+bool never_ran(int status) { return status == 126 || status == 127; }
+
+// A script that sends a complaint nowhere has expected it.
+bool is_heard() {
+  struct stat errors {};
+  struct stat nowhere {};
+  return ::fstat(STDERR_FILENO, &errors) != 0 || ::stat("/dev/null", &nowhere) != 0 ||
+         errors.st_rdev != nowhere.st_rdev;
+}
+
+bool is_in_function(const void* code, std::string_view name) {
+  Dl_info found{};
+  return ::dladdr(code, &found) != 0 && found.dli_sname != nullptr && found.dli_sname == name;
+}
+
+// Some shells start no process for a command that they can't run, so their words are the only sign.
+// 0 for other words.
+int status_in(std::string_view complaint) {
+  const auto has = [&](std::string_view words) { return complaint.find(words) != complaint.npos; };
+  static bool is_of_hash = false;  // that builtin only asks, as do the next three
+  if (std::exchange(is_of_hash, complaint.ends_with(" hash: ")) || has(" type: ") ||
+      has(" whence: ") || has(" command: ") || complaint.starts_with('['))
+    return 0;
+  if (complaint.ends_with(": not found") || complaint.ends_with(": Command not found.\n") ||
+      (has(": not found") && (has("]: ") || has(": line "))))
+    return 127;
+  if (has(": cannot execute [")) return 126;
+  const bool is_of_redirection =
+      has(": cannot create [") || has(": cannot open [") ||
+      (!complaint.ends_with('\n') &&
+       (complaint.starts_with("cannot create ") || complaint.starts_with("cannot open ")));
+  return is_of_redirection && is_heard() ? 1 : 0;
+}
+
+// The command's name comes just before the reason. Other shells' failed exec tells the same.
+bool is_of_a_path(std::string_view complaint) {
+  const std::string_view shell = program_invocation_short_name;
+  if (!shell.starts_with("ksh") && !shell.ends_with("csh")) return false;
+  const size_t reason = complaint.rfind(": ");
+  const size_t before = reason == 0 ? complaint.npos : complaint.find_last_of("/:", reason - 1);
+  return before != complaint.npos && complaint[before] == '/';
+}
+
+}  // namespace
+
+bool is_shell() { return is_shell(program_invocation_short_name); }
+
+bool may_lead_to_mpi(const char* command) {
+  return launch::examine_command(command, is_or_may_start_mpi);
+}
+
+void note_failed_exec() {
+  if (is_wrapper) failed_to_exec = ::getpid();
+}
+
+void tell_if_never_started(int status) {
+  if (failed_to_exec == ::getpid() && never_ran(status)) {
+    tell(Report::Kind::kLinkedToMpi);  // nothing shows that it is no program
+    tell(Report::Kind::kExits, W_EXITCODE(status, 0));
+  } else if (complained == ::getpid() && status == 1) {
+    tell(Report::Kind::kCannotRedirect, W_EXITCODE(status, 0), ::getppid());
+  }
+}
+
+void tell_if_script_failed(int status) {
+  if (status != 0 && std::string_view(program_invocation_short_name).starts_with("python") &&
+      has_shell_for_parent())
+    tell(Report::Kind::kSuspectEnded, W_EXITCODE(status, 0));
+}
+
+void tell_if_missing(int wait_status) {
+  if (is_wrapper && WIFEXITED(wait_status) && never_ran(WEXITSTATUS(wait_status)))
+    tell(Report::Kind::kSuspectEnded, wait_status);
+}
+
+// Other shells fork first, and the child complains, as of `./model >no/such/folder/log`. For a
+// function or a group, bash does not fork.
+PSET_EXPORTED char* strerror(int error) noexcept {
+  if (is_wrapper && error != EPIPE && error != ESRCH && is_heard()) {
+    if (wrapper != ::getpid()) complained = ::getpid();
+    if (is_in_function(__builtin_return_address(0), "redirection_error"))
+      tell(Report::Kind::kCannotRedirect, W_EXITCODE(1, 0), wrapper);
+  }
+  return next_strerror()(error);
+}
+
+PSET_EXPORTED ssize_t write(int target, const void* bytes, size_t size) {
+  if (is_wrapper && target == STDERR_FILENO) {
+    const std::string_view complaint(static_cast<const char*>(bytes), size);
+    if (const int status = status_in(complaint))
+      tell(status == 1               ? Report::Kind::kCannotRedirect
+           : is_of_a_path(complaint) ? Report::Kind::kCannotRunFile
+                                     : Report::Kind::kSuspectEnded,
+           W_EXITCODE(status, 0));
+  }
+  return next_write()(target, bytes, size);
+}
+
+}  // namespace pset::mend

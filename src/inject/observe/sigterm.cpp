@@ -1,0 +1,87 @@
+#include "inject/observe/sigterm.hpp"
+
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+
+#include <atomic>
+
+#include "inject/common/report.hpp"
+
+namespace pset::mend {
+namespace {
+
+using Handler = void (*)(int, siginfo_t*, void*);
+
+std::atomic<Handler> programs_handler;
+int programs_flags = 0;
+std::atomic<dev_t> signalfd_device;  // 0 until one takes the signal
+
+// The kernel, too, gives all three arguments to a handler that takes one.
+void on_stop(int signal, siginfo_t* info, void* context) {
+  tell_if_stopped(signal, info);
+  programs_handler.load()(signal, info, context);
+}
+
+// A program may poll its signalfd, and exit without reading it.
+[[gnu::destructor]] void tell_of_unread_stop() {
+  sigset_t pending;
+  if (signalfd_device != 0 && ::sigpending(&pending) == 0 && sigismember(&pending, SIGTERM) == 1)
+    tell(Report::Kind::kToldToStop, SIGTERM);
+}
+
+}  // namespace
+
+bool is_tasks_stop(int signal) { return signal == SIGTERM && launcher().world_size == 0; }
+
+void tell_if_stopped(int signal, const siginfo_t* info) {
+  if (is_tasks_stop(signal) && info->si_pid != ::getpid()) tell(Report::Kind::kToldToStop, signal);
+}
+
+void note_signalfd(int file, const sigset_t* signals) {
+  struct stat facts {};
+  if (file >= 0 && is_tasks_stop(SIGTERM) && sigismember(signals, SIGTERM) == 1 &&
+      ::fstat(file, &facts) == 0)
+    signalfd_device = facts.st_dev;
+}
+
+// The descriptor may be a copy, so its number tells nothing.
+void tell_if_stop_was_read(int file, const void* bytes, ssize_t size) {
+  constexpr ssize_t kRecord = sizeof(signalfd_siginfo);
+  struct stat facts {};
+  if (signalfd_device == 0 || size <= 0 || size % kRecord != 0 || ::fstat(file, &facts) != 0 ||
+      facts.st_dev != signalfd_device) {
+    return;
+  }
+  for (ssize_t at = 0; at < size; at += kRecord) {
+    signalfd_siginfo record{};
+    std::memcpy(&record, static_cast<const char*>(bytes) + at, kRecord);
+    siginfo_t info{};
+    info.si_pid = static_cast<pid_t>(record.ssi_pid);
+    // Inotify is on that device too, and its events have their mask there.
+    if (record.ssi_errno == 0) tell_if_stopped(static_cast<int>(record.ssi_signo), &info);
+  }
+}
+
+int set_stop_action(decltype(&::sigaction) next, const struct sigaction* action,
+                    struct sigaction* old) {
+  const Handler before = programs_handler;
+  const int flags_before = programs_flags;
+  struct sigaction ours {};
+  if (action != nullptr && action->sa_handler != SIG_DFL && action->sa_handler != SIG_IGN &&
+      action->sa_sigaction != on_stop) {
+    programs_handler = action->sa_sigaction;
+    programs_flags = action->sa_flags;
+    ours = *action;
+    ours.sa_flags |= SA_SIGINFO;
+    ours.sa_sigaction = on_stop;
+    action = &ours;
+  }
+  const int result = next(SIGTERM, action, old);
+  if (result == 0 && old != nullptr && old->sa_sigaction == on_stop) {
+    old->sa_sigaction = before;
+    old->sa_flags = flags_before;
+  }
+  return result;
+}
+
+}  // namespace pset::mend

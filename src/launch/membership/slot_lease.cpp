@@ -1,0 +1,89 @@
+#include "launch/membership/slot_lease.hpp"
+
+#include "client/handles.hpp"
+
+namespace pset::launch {
+namespace {
+
+// A surrender that fails is not repeated: the others then wait for the lease's end.
+constexpr int64_t kSurrenderPatienceMs = 1000;
+
+}  // namespace
+
+Time extend_lease(Time until, const LeaseReading& reading) {
+  if (reading.last) return kNever;
+  return reading.index >= reading.lease.index ? std::max(until, reading.lease.until) : until;
+}
+
+void Surrenders::send(pset_process& observer, const Surrender& surrender) {
+  request_.reset(new pset_request{
+      .process = observer,
+      .call =
+          observer.link->start(*observer.member, SurrenderCall{surrender}, kSurrenderPatienceMs)});
+}
+
+void Surrenders::serve() {
+  if (request_ && pset_test(request_.get(), nullptr) != PSET_PENDING)
+    std::ignore = request_.release();
+}
+
+void Surrenders::finish() {
+  if (request_) pset_finish(request_.release(), nullptr);
+}
+
+void WorldLease::begin(pset_process& observer, const pset_set& set,
+                       const std::vector<uint32_t>& slot_ids) {
+  observer_ = &observer;
+  set_ = set.set;
+  meetings_ = pset_set_meetings(&set);
+  followed_ = set_->id.version;
+  ranks_gone_ = owes_surrender_ = false;
+  slots_.clear();
+  for (const uint32_t id : slot_ids) {
+    if (set_->members.rank_of(ProcessId(id))) slots_.emplace_back(id);
+  }
+  pset_member_info slot{};
+  const bool known = !slots_.empty() && pset_describe(&observer, slots_[0].value, &slot) == PSET_OK;
+  seat_ = known ? std::optional(NodeId(slot.node)) : std::nullopt;
+}
+
+Lease WorldLease::read() {
+  if (!set_) return {};
+  surrenders_.serve();
+  const LeaseReading reading = observer_->link->read_lease();
+  follow(reading.view);
+  if (ranks_gone_ && std::exchange(owes_surrender_, false))
+    surrenders_.send(*observer_, {set_->index, reading.index});
+
+  const Lease& lease = reading.lease;
+  // A daemon that has moved to another address has a new seat, for whose lease nobody would wait.
+  if (lease.seat == seat_ || reading.last) until_ = extend_lease(until_, reading);
+  if (slots_.empty()) until_ = {};
+  // A daemon that has restarted may have yet to apply the entries before this world.
+  return {until_, lease.index >= set_->index ? lease.clear_at : kNever, lease.index};
+}
+
+void WorldLease::follow(const View& view) {
+  const SetPointer newest = view.find(set_->id.name);
+  if (!newest || std::exchange(followed_, newest->id.version) != newest->id.version) {
+    const auto is_ousted = [&](ProcessId slot) {
+      return !newest || !newest->members.rank_of(slot);
+    };
+    if (std::erase_if(slots_, is_ousted) > 0) owes_surrender_ = true;
+  }
+  // A launcher that has slept may find its slots put back, after a world that ran without them.
+  if (followed_ != set_->id.version && view.all_meetings(set_->id.name) != meetings_)
+    slots_.clear();
+}
+
+void WorldLease::note_ranks_gone() {
+  ranks_gone_ = true;
+  std::ignore = read();
+}
+
+void WorldLease::finish() {
+  note_ranks_gone();
+  surrenders_.finish();
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,483 @@
+#include "launch/node/launcher.hpp"
+
+#include <fcntl.h>
+#include <malloc.h>
+#include <sys/file.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+
+#include "base/overloaded.hpp"
+#include "directory/job_status.hpp"
+#include "launch/environment/root_port.hpp"
+#include "launch/membership/block_member.hpp"
+#include "launch/membership/quorum_watch.hpp"
+#include "launch/membership/shutdown_barrier.hpp"
+#include "launch/membership/slot_pool.hpp"
+#include "launch/node/final_status.hpp"
+#include "launch/world/hang_watch.hpp"
+#include "launch/world/rank_group.hpp"
+#include "launch/world/start_checks.hpp"
+#include "os/network_watch.hpp"
+#include "os/signal_witness.hpp"
+#include "proctrack/open_files.hpp"
+#include "wire/stream.hpp"
+
+namespace pset::launch {
+namespace {
+
+constexpr std::string_view kStranded =
+    "most of the job's daemons have gone; it may have ended while this node was out of touch";
+
+// A node that is out of touch would never hear of a hold's release.
+constexpr int kPatiencesOfAHold = 60;
+
+bool asks_to_leave(int signal) { return !is_warning(signal) && signal != SIGTSTP; }
+
+bool is_failure_of_a_rank(const Event& event) {
+  const auto* exited = std::get_if<RankExited>(&event);
+  const auto* failed = std::get_if<RankFailed>(&event);
+  return (exited && exited->status != 0) || (failed && failed->kind != Ending::Kind::kUnfinalized);
+}
+
+void report_loss(const Output& output, SupervisorLink& supervision) {
+  if (std::string why = output.loss(); !why.empty())
+    supervision.note_loss({kResultsLost, std::move(why)});
+}
+
+class Launcher {
+ public:
+  Launcher(const Plan& plan, const Descriptor& signals, Scratch& scratch, Output& output,
+           const InputSource& input, SupervisorLink& supervision, ProgressSigns& signs)
+      : plan_(plan),
+        signals_(signals),
+        output_(output),
+        supervision_(supervision),
+        signs_(signs),
+        machine_(plan.policy),
+        leavers_(plan, scratch, supervision),
+        crew_(plan, scratch, output, input, leavers_, events_),
+        gate_(plan, scratch, output, events_),
+        peers_(plan),
+        joint_exit_(plan) {}
+
+  // As processes were told, if the job has ended.
+  [[nodiscard]] std::optional<int> ended_with() const { return ended_with_; }
+
+  Result<Quit> run() {
+    if (plan_.in_place) {
+      membership_ = std::make_unique<InPlace>(plan_, events_, output_, supervision_, leavers_);
+    } else {
+      membership_ = std::make_unique<Slots>(plan_, events_);
+    }
+    if (const Result<> opened = membership_->open(); !opened) return tl::unexpected(opened.error());
+    while (true) {
+      if (supervision_.owes_output() && output_.is_drained()) supervision_.owe_output(false);
+      // Our arrival stands if this node is lost, and the job must then not wait for its report.
+      if (has_finished_ && output_.is_drained() && crew_.doubt().empty()) {
+        has_finished_ = false;
+        supervision_.set_stake(Stake::kNone);
+      }
+      report_loss(output_, supervision_);
+      supervision_.serve(current_time());
+      const bool held = is_held();
+      membership_->note_hold(held);
+      membership_->show_life();
+      membership_->serve(current_time());
+      crew_.serve(current_time());
+      leavers_.serve(current_time());
+      if (plan_.in_place) follow_rebuilds();
+      if (plan_.in_place) let_ranks_go();
+      gate_.serve(current_time());
+      gate_.note_slow_start(current_time(), crew_.start_delay());
+      serve_watchdog();
+      if (joint_exit_.serve(current_time(), machine_.world(), supervision_.notice().world))
+        events_.emplace_back(WindDown{});
+      serve_outage(current_time());
+      // Before the failures that it may explain.
+      if (interfaces_.take_change(machine_.world().ips)) events_.emplace_front(Flapped{});
+      if (crew_.restore_files()) events_.emplace_front(FilesRemoved{});
+      const Lease lease = membership_->lease();
+      gate_.note_lease(current_time(), lease.until, supervision_);
+      events_.emplace_back(Tick{lease, held, supervision_.notice().in_touch});
+      const bool acted = decide();
+      pass_signals_on();
+      crew_.run_until(lease.until);
+      if (quit_) break;
+      if (std::exchange(suspending_, false)) suspend();
+      if (!acted) wait();
+    }
+    if (!crew_.doubt().empty()) supervision_.note_loss({kResultsLost, std::string(crew_.doubt())});
+    leave(*quit_);
+    // The signal that pset run sends at the job's end may come before our news of that end.
+    supervision_.serve(current_time());
+    if (quit_->orderly) report_ranks_cut_short(*quit_);
+    if (quit_->job_over || supervision_.notice().ended) crew_.spare_detached();
+    await_leavers();
+    return *quit_;
+  }
+
+ private:
+  // A seal can be committed only while we are in the world, and a spare fetches only once we
+  // aren't.
+  void leave(Quit quit) {
+    Keeper* keeper = quit.job_over ? nullptr : crew_.keeper();
+    bool is_interrupted = false;
+    const auto stay_while = [&](auto holds) {
+      const Time deadline = current_time() + plan_.policy.grace;
+      while (!is_interrupted && current_time() < deadline && holds()) {
+        if (keeper) std::ignore = keeper->serve(current_time());
+        leavers_.serve(current_time());
+        idle();
+        for (const Event& event : std::exchange(events_, {})) {
+          const auto* signalled = std::get_if<Signalled>(&event);
+          if (signalled && signalled->signal == SIGINT) is_interrupted = true;
+        }
+      }
+    };
+    if (quit.orderly) {
+      joint_exit_.note_ranks_gone();
+      stay_while([&] {
+        return (keeper && keeper->unsettled() && supervision_.notice().world.current) ||
+               (!quit.job_over && may_others_be_saving());
+      });
+      membership_->leave();
+    }
+    if (keeper) membership_.reset();
+    stay_while([&] { return keeper && keeper->holds_last_copy(); });
+  }
+
+  // The log knows nothing of their failure while we keep their places.
+  void report_ranks_cut_short(Quit quit) {
+    const supervision::Notice& notice = supervision_.notice();
+    if (!were_ranks_cut_short_ || plan_.in_place || notice.world.set != machine_.world().set)
+      return;
+    if (notice.ended && notice.ended->by_program && notice.ended->status == 0)
+      supervision_.note_loss({quit.status, "a signal to a launcher cut its ranks short"});
+  }
+
+  // A node that can't be heard for the process timeout loses its slots anyway.
+  [[nodiscard]] bool may_others_be_saving() {
+    const Time now = current_time();
+    std::ignore = joint_exit_.serve(now, last_world(), supervision_.notice().world);
+    return joint_exit_.awaits_others(now) && !supervision_.notice().ended &&
+           !is_over(last_world().set) && supervision_.out_of_touch_for() < plan_.frozen_limit;
+  }
+
+  [[nodiscard]] const World& last_world() const {
+    return plan_.in_place ? rebuilt_ : machine_.world();
+  }
+
+  // In place the ranks are the members, so they must outlast the others' last commit themselves.
+  void let_ranks_go() {
+    RankBoard& board = *plan_.board;
+    if (!board.is_leaving || board.may_go) return;
+    const auto is_saving = [&](const RankEntry& rank) { return rank.at_work && !rank.is_done; };
+    if (!is_over(rebuilt_.set) && !supervision_.notice().ended) {
+      if (std::ranges::any_of(std::span(board.ranks).first(plan_.slots), is_saving)) return;
+      joint_exit_.note_ranks_gone();
+      const Keeper* keeper = crew_.keeper();
+      if (may_others_be_saving() || (keeper && keeper->unsettled())) return;
+    }
+    board.may_go = true;
+  }
+
+  [[nodiscard]] bool is_over(const SetName& world) const {
+    const WorldState& logged = supervision_.notice().world;
+    return logged.set == world ? !logged.current : logged.set.version > world.version;
+  }
+
+  void await_leavers() {
+    for (; !leavers_.empty(); leavers_.serve(current_time())) idle();
+  }
+
+  void idle() {
+    supervision_.serve(current_time());
+    if (membership_) membership_->show_life();
+    pass_signals_on();
+    Poller poller;
+    watch(poller);
+    poller.run(kTickInterval);
+    if (std::exchange(suspending_, false)) suspend();
+    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+  }
+
+  void suspend() {
+    leavers_.signal(SIGSTOP);
+    suspend_self();
+    leavers_.signal(SIGCONT);
+  }
+
+  void pass_signals_on() {
+    for (const auto& [signal, sent_to_all] : bystander_.take(current_time())) {
+      leavers_.signal(signal, sent_to_all);
+      if (owed_to_crew_.erase(signal) > 0 && !quit_)
+        crew_.signal(signal, membership_->latest_world(), sent_to_all);
+    }
+  }
+
+  [[nodiscard]] bool is_held() const {
+    return supervision_.notice().held &&
+           supervision_.out_of_touch_for() / kPatiencesOfAHold <= plan_.patience;
+  }
+
+  void serve_outage(Time now) {
+    const bool held = is_held();
+    const Duration outage = supervision_.out_of_touch_for();
+    if (peers_.is_stranded() && !held && outage != Duration())
+      events_.emplace_back(Unfit{fmt::format(kStranded)});
+    const bool is_long = outage > plan_.patience + plan_.frozen_limit;
+    if (!std::exchange(told_of_outage_, is_long) && is_long) {
+      output_.say(fmt::format("this node waits for a majority of the job's daemons{}",
+                              held ? ", under pset hold" : ""));
+    }
+    if (!machine_.must_free_locks() || now < look_for_locks_at_) return;
+    look_for_locks_at_ = now + plan_.frozen_limit;
+    if (const auto file = find_locked_file()) events_.emplace_back(LockHeld{*file});
+  }
+
+  void follow_rebuilds() {
+    Keeper* keeper = crew_.keeper();
+    if (std::optional<World> world = membership_->take_rebuilt_world()) {
+      rebuilt_ = *std::move(world);
+      watch_over(rebuilt_);
+      gate_.note_world(rebuilt_.set);
+      if (const Result<> begun = keeper ? keeper->begin(rebuilt_) : Result<>(); !begun)
+        events_.emplace_back(Unfit{begun.error().message});
+    }
+    if (keeper && is_over(rebuilt_.set)) keeper->end();
+  }
+
+  void watch_over(const World& world) {
+    watchdog_.reset();
+    if (!world.in_place) watchdog_.emplace(plan_, world, signs_, crew_, output_, current_time());
+  }
+
+  void serve_watchdog() {
+    if (!watchdog_) return;
+    const Keeper* keeper = crew_.keeper();
+    const bool held_up = machine_.holds_up_ranks() || crew_.start_delay() != Duration() ||
+                         (keeper && keeper->is_restoring() && supervision_.notice().world.current);
+    // Its age is counted from now, and the log had it before any version that it led to.
+    for (const RankFailed& end : watchdog_->serve(current_time(), supervision_, held_up))
+      events_.emplace_front(end);
+  }
+
+  // True if anything was done, which may have made more to do.
+  bool decide() {
+    bool acted = false;
+    for (; !events_.empty() && !quit_; events_.pop_front()) {
+      if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
+      if (is_failure_of_a_rank(events_.front())) were_ranks_cut_short_ = true;
+      if (const auto* signalled = std::get_if<Signalled>(&events_.front());
+          signalled && !ended_with_ && asks_to_leave(signalled->signal)) {
+        if (plan_.in_place && signalled->signal == SIGTERM) plan_.board->is_leaving = true;
+        joint_exit_.note_signal(current_time(), signalled->signal, last_world());
+      }
+      const HandedCrashes& handed = supervision_.notice().world.handed;
+      if (auto* met = std::get_if<Met>(&events_.front());
+          met && met->world.restarts == handed.restarts)
+        met->crashes = handed.crashes;
+      // Here, since a Met that is ahead of it in the queue shuts the gate.
+      if (auto* tick = std::get_if<Tick>(&events_.front()); tick && !gate_.is_open())
+        tick->lease.clear_at = kNever;
+      if (auto* gone = std::get_if<RanksGone>(&events_.front())) {
+        gone->lacked_port = was_port_taken_ || has_root_port_a_listener(machine_.world());
+        joint_exit_.note_ranks_gone();
+      }
+      const Time now = current_time();
+      const Clocks clocks{now, now.time_since_epoch() + supervision_.notice().clock_offset};
+      for (Event& event : membership_->interpret(std::move(events_.front()))) {
+        for (const Effect& effect : machine_.step(clocks, std::move(event))) {
+          carry_out(effect);
+          acted = true;
+        }
+      }
+    }
+    return acted;
+  }
+
+  void carry_out(const Effect& effect) {
+    std::visit(Overloaded{
+                   [&](const StartRanks& start) {
+                     // The job does not wait for a member that it loses. New blocks are spares.
+                     if (supervision_.owes_output() && !plan_.in_place) {
+                       output_.note_loss("a write to its file hangs");
+                       supervision_.owe_output(false);
+                     }
+                     has_finished_ = were_ranks_cut_short_ = false;
+                     was_port_taken_ = is_root_port_taken(machine_.world());
+                     if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
+                     watch_over(machine_.world());
+                     joint_exit_.begin();
+                     gate_.begin(machine_.world(), start, current_time());
+                     crew_.start(machine_.world(), membership_->world_file(), start.last_status);
+                   },
+                   [&](ReleaseRanks ranks) { crew_.release(ranks); },
+                   [&](SignalRanks ranks) {
+                     if (bystander_.is_open(ranks.signal)) {
+                       owed_to_crew_.insert(ranks.signal);
+                     } else {
+                       crew_.signal(ranks.signal, membership_->latest_world());
+                     }
+                   },
+                   [&](KillRanks) { kill_ranks(current_time()); },
+                   [&](const Arrive& arrive) {
+                     gate_.cancel();
+                     has_finished_ =
+                         arrive.ending.kind == Ending::Kind::kFinished && !plan_.in_place;
+                     membership_->arrive(arrive.ending);
+                   },
+                   [&](Confirm) { membership_->confirm(); },
+                   [&](const GiveWay& how) { gate_.step_aside(machine_.world(), how); },
+                   [&](Linger) {
+                     were_ranks_cut_short_ = true;  // whatever they exit with
+                     membership_->linger();
+                   },
+                   [&](const EndJob& job) { membership_->end_job(job.end); },
+                   [&](const Say& say) { output_.say(say.text); },
+                   [&](Quit quit) { quit_ = quit; },
+               },
+               effect);
+  }
+
+  void kill_ranks(Time now) {
+    were_ranks_cut_short_ = true;
+    // The job would not wait for a node that it has replaced.
+    if (gate_.does_output_hang(now)) {
+      supervision_.owe_output(true);
+      supervision_.send();
+    }
+    crew_.kill(now, membership_->spare_leavers());
+  }
+
+  void wait() {
+    crew_.note_latest_world(membership_->latest_world());
+    crew_.tidy();
+    Poller poller;
+    poller.add(interfaces_.descriptor(), [] {});
+    poller.add(gate_.descriptor(), [] {});
+    crew_.watch(poller);
+    poller.add(membership_->descriptor(), [] {});
+    watch(poller);
+    const Time now = current_time();
+    poller.run(std::min(machine_.deadline() - now, crew_.longest_wait(now)));
+  }
+
+  // What outlasts the Machine.
+  void watch(Poller& poller) {
+    leavers_.watch(poller);
+    bystander_.watch(poller);
+    joint_exit_.watch(poller);
+    poller.add(signals_.get(), [this] { take_signals(); });
+    poller.add(supervision_.descriptor(), [] {});
+  }
+
+  void take_signals() {
+    for (signalfd_siginfo info{}; read(signals_.get(), &info, sizeof info) > 0;) {
+      const auto signal = static_cast<int>(info.ssi_signo);
+      suspending_ = suspending_ || signal == SIGTSTP;
+      if (signal != SIGCHLD) events_.emplace_back(Signalled{signal});
+      if (signal != SIGCHLD && signal != SIGTSTP) bystander_.note(signal, current_time());
+    }
+  }
+
+  const Plan& plan_;
+  const Descriptor& signals_;
+  Output& output_;
+  SupervisorLink& supervision_;
+  ProgressSigns& signs_;
+  std::deque<Event> events_;
+  Machine machine_;
+  Leavers leavers_;
+  Crew crew_;
+  Gate gate_;
+  World rebuilt_;  // in place, the last that our ranks have met on
+  std::optional<Watchdog> watchdog_;
+  PeerWatch peers_;
+  JointExit joint_exit_;
+  Interfaces interfaces_;
+  Bystander bystander_;
+  std::set<int> owed_to_crew_;  // signals, until the bystander has told who else had them
+  Time look_for_locks_at_;
+  bool told_of_outage_ = false;
+  bool was_port_taken_ = false;        // as the last world began
+  bool were_ranks_cut_short_ = false;  // in the last world
+  std::unique_ptr<Membership> membership_;
+  std::optional<int> ended_with_;
+  std::optional<Quit> quit_;
+  bool has_finished_ = false;  // its ranks have, and their output may be on its way
+  bool suspending_ = false;    // once the machine has stopped the ranks
+};
+
+// Models need a huge `ulimit -s`. Each of our threads would reserve that, and a heap of 64 MiB, out
+// of a `ulimit -v`.
+void keep_threads_small() {
+  constexpr size_t kStackBytes = 2 << 20;
+  constexpr int kHeaps = 4;
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+  mallopt(M_ARENA_MAX, kHeaps);
+}
+
+// A fence has one part for each node.
+Result<Descriptor> claim_node(const Plan& plan) {
+  const std::filesystem::path path = plan.dir / "_pset.launcher";
+  Descriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!lock) return fail_errno("write in " + plan.dir.string());
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  return fail(PSET_BAD_ARGUMENT,
+              "{} already has a launcher; start one on each node, all for the same set",
+              plan.dir.string());
+}
+
+// It is the recording of our input, and its lock is for writing output.
+Result<Descriptor> open_shared_file(const Plan& plan) {
+  if (plan.shared_file.empty()) return record_input();
+  Descriptor file(open(plan.shared_file.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return fail_errno("open a file for the ranks' input");
+  return file;
+}
+
+Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descriptor& shared,
+                     ProgressSigns& signs) {
+  return Scratch::open(plan.dir).and_then([&](std::unique_ptr<Scratch> scratch) {
+    const int lock = plan.shared_file.empty() ? -1 : shared.get();
+    return Output::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Output> output) {
+      auto input = std::make_unique<InputSource>(shared);
+      SupervisorLink supervision(plan.dir, Stake::kMembers);
+      auto launcher =
+          std::make_unique<Launcher>(plan, signals, *scratch, *output, *input, supervision, signs);
+      const Result<Quit> quit = launcher->run();
+      const std::optional<int> ended_with = launcher->ended_with();
+      launcher.reset();
+      input.reset();
+      scratch.reset();  // before the output is waited for
+      const bool is_written = output->finish(plan.policy.stall);
+      report_loss(*output, supervision);
+      supervision.owe_output(false);
+      if (!is_written) std::ignore = output.release();
+      return quit.and_then(
+          [&](Quit how) { return await_exit_status(plan, supervision, how, ended_with, signals); });
+    });
+  });
+}
+
+}  // namespace
+
+Result<int> run_launcher(Plan plan) {
+  const sigset_t blocked = block_signals({SIGINT, SIGTERM, SIGHUP, SIGTSTP});
+  Descriptor signals(signalfd(-1, &blocked, SFD_NONBLOCK | SFD_CLOEXEC));
+  keep_threads_small();
+  raise_file_limit();  // each slot takes six
+  Result<ProgressSigns> signs = ProgressSigns::open(plan);
+  if (!signs) return tl::unexpected(signs.error());
+  return claim_node(plan).and_then([&](const Descriptor& /*lock*/) {
+    return open_shared_file(plan).and_then(
+        [&](const Descriptor& shared) { return run_with(plan, signals, shared, *signs); });
+  });
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,12 @@
+// One node's process manager: it carries out what the Machine decides.
+#pragma once
+
+#include "launch/policy/options.hpp"
+
+namespace pset::launch {
+
+// Runs until the job ends or the node leaves it, and returns the status to exit with. The daemon
+// must have its job. Call it before any thread is started.
+[[nodiscard]] Result<int> run_launcher(Plan plan);
+
+}  // namespace pset::launch

@@ -1,0 +1,86 @@
+// What one launcher is to do.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "agreement/entry.hpp"
+#include "base/ids.hpp"
+#include "keep/settings.hpp"
+#include "launch/affinity/binding.hpp"
+#include "launch/policy/group_lifecycle.hpp"
+#include "local/rank_board.hpp"
+#include "os/spawn.hpp"
+#include "proctrack/linger.hpp"
+
+namespace pset::launch {
+
+constexpr uint32_t kMaxSlots = 1024;
+
+struct Program {
+  std::string set;  // empty for the ranks that no earlier program has taken
+  std::vector<std::string> arguments;
+  std::string file;  // the first word of the user's command, or the program that it wraps
+};
+
+// How hangs and bad nodes are found.
+struct Watch {
+  Duration progress_limit{};  // 0 for none
+  std::string progress_file;
+  bool progress_output = false;
+  std::string on_hang;  // a shell command, like the next
+  std::string health_check;
+  Duration command_limit = std::chrono::seconds(60);
+};
+
+struct Plan {
+  std::filesystem::path dir;  // the daemon's
+  std::string set;            // whose versions are the worlds
+  JobId job;
+  std::vector<std::string> layout_sets;
+  uint32_t layout_ranks = 0;
+  uint32_t root_rank = 0;  // in the layout, of the first world's rank 0
+  uint32_t slots = 1;
+  uint32_t first_rank = 0;  // in the layout, of slot 0
+  std::vector<Program> programs;
+  bool in_place = false;              // the one program is linked to the MPI library
+  bool long_pmi_lines = false;        // all programs can read them
+  std::filesystem::path pmix_helper;  // empty to serve no PMIx
+  std::filesystem::path preload;      // a library for every rank, or empty
+  std::filesystem::path libpmi;       // for ranks that load one, or empty
+  Variables exported;                 // by the user, and no longer in our own environment
+  // The memory that is shared with the ranks. ProgressSigns owns it.
+  const ProgressMarks* marks = nullptr;
+  RankBoard* board = nullptr;
+  Binder binder;
+  // For a pretend node, on a loopback address: how many cores all nodes have together.
+  std::optional<uint32_t> shared_cores;
+  // The same for all launchers that share their input and output. Empty if this one has its own.
+  std::filesystem::path shared_file;
+  std::optional<keep::Settings> keep;  // for checkpoints in memory
+  bool label = false;
+  Policy policy;
+  Watch watch;
+  Duration frozen_limit = std::chrono::seconds(5);
+  // For a static MPI to call us; 0 for no limit.
+  Duration init_limit = std::chrono::minutes(5);
+  Duration linger = kDefaultLinger;
+  bool is_wrapped = false;    // the user has said that an MPI program will come
+  bool warn_wrapper = false;  // and not the program
+  bool trust_wrapper = false;
+  // For a daemon that has gone to come back.
+  Duration patience = std::chrono::seconds(60);
+  // Those of the first processes to attach to the job. It may take a while.
+  std::function<std::vector<std::string>()> contacts_in_order;
+  // Of a node, if that can be found out.
+  std::function<std::optional<Host>(NodeId)> host_of;
+
+  // Whether the user must have given the job's input to this launcher, if to any.
+  [[nodiscard]] bool has_the_jobs_input() const {
+    return !shared_file.empty() || (root_rank >= first_rank && root_rank - first_rank < slots);
+  }
+};
+
+}  // namespace pset::launch

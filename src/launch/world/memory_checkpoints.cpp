@@ -1,0 +1,83 @@
+#include "launch/world/memory_checkpoints.hpp"
+
+#include <sys/stat.h>
+
+namespace pset::launch {
+namespace {
+
+keep::Cast cast_of(const World& world) {
+  const SetPointer set = world.view.find(world.set.name);
+  std::map<uint32_t, uint32_t> programs;
+  for (const LocalRank& rank : world.local) programs[rank.rank] = rank.program;
+  const auto role_in = [=](const View& view, uint32_t rank) {
+    return keep::role_in(view, set->members.at(rank), programs.at(rank));
+  };
+  keep::Cast cast;
+  for (const auto& [rank, program] : programs) cast.at_start[rank] = role_in(world.view, rank);
+  cast.latest = [=, view = world.latest_view](uint32_t rank) { return role_in(view(), rank); };
+  return cast;
+}
+
+}  // namespace
+
+Keeper::Keeper(const Plan& plan, std::filesystem::path root, Output& output,
+               std::deque<Event>& events)
+    : plan_(plan),
+      root_(std::move(root)),
+      output_(output),
+      events_(events),
+      service_(*plan.keep, root_, plan.slots) {
+  if (const Result<> opened = service_.open(); !opened)
+    events_.emplace_back(Unfit{opened.error().message});
+}
+
+Result<> Keeper::begin(const World& world) {
+  // They are there already, unless this is the first world or /dev/shm has been emptied.
+  for (const std::filesystem::path& folder : {root_, root_ / "node"}) mkdir(folder.c_str(), 0700);
+  if (world.in_place) return {};  // a block, whose ranks have no place in the set yet
+  if (plan_.in_place) {
+    Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, ~world.stamp, true});
+    if (!fence) return tl::unexpected(fence.error());
+    fence_ = *std::move(fence);
+  }
+  return service_.begin(world.set, world.size(), cast_of(world));
+}
+
+void Keeper::watch(Poller& poller) {
+  poller.add(service_.descriptor(), [] {});
+  if (fence_) poller.add(fence_->descriptor(), [this] { serve_fence(); });
+}
+
+std::optional<std::string> Keeper::serve(Time now) {
+  keep::News news = service_.take_news(now);
+  for (const std::string& line : news.lines) output_.say(line);
+  if (news.committed) events_.emplace_back(CheckpointKept{});
+  if (!news.failure.empty()) events_.emplace_back(Unfit{news.failure});
+  if (!plan_.in_place) return std::move(news.give);
+  if (const Result<> given = news.give && fence_ ? fence_->give(*news.give) : Result<>(); !given)
+    events_.emplace_back(Unfit{given.error().message});
+  return std::nullopt;
+}
+
+void Keeper::serve_fence() {
+  const Result<std::optional<fence::Gathered>> taken = fence_->take();
+  if (!taken) {
+    fence_.reset();
+    if (taken.error().status != PSET_SUPERSEDED && taken.error().status != PSET_ENDED)
+      events_.emplace_back(Unfit{taken.error().message});
+  } else if (*taken) {
+    std::vector<std::string_view> parts((*taken)->parts().size());
+    std::ranges::transform((*taken)->parts(), parts.begin(), &fence::Part::bytes);
+    gathered(parts);
+  }
+}
+
+Variables Keeper::variables_for(uint32_t rank) const {
+  Variables variables = plan_.in_place
+                            ? Variables{{"PSET_KEEP", root_ / fmt::format("rank.{}", rank)}}
+                            : service_.variables_for(rank);
+  variables["PSET_KEEP_NODE"] = root_ / "node";
+  return variables;
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,129 @@
+// A node's part of one world after another: its ranks, their wire-up and their files.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "launch/environment/shm_folder.hpp"
+#include "launch/pmi/wire_up.hpp"
+#include "launch/policy/options.hpp"
+#include "launch/policy/signal_requests.hpp"
+#include "launch/stdio/input_replay.hpp"
+#include "launch/stdio/output.hpp"
+#include "launch/world/departed_ranks.hpp"
+#include "launch/world/memory_checkpoints.hpp"
+#include "proctrack/process_tree.hpp"
+#include "wrapper/hung_lookup.hpp"
+
+namespace pset::launch {
+
+class Crew {
+ public:
+  Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource& input,
+       Leavers& leavers, std::deque<Event>& events);
+
+  // `world` must stay as it is until RanksGone, which always follows. No rank starts before
+  // release(). `last_status` is that of StartRanks.
+  void start(const World& world, const Descriptor& world_file, int last_status);
+  void release(ReleaseRanks how);
+  // The end of the lease, for all that the last world has started.
+  void run_until(Time until);
+  // `latest` is the number of the world that is running or is to come, wherever that is.
+  void signal(int signal, uint64_t latest, Time sent_to_all = {});
+  // From now on, warn() heeds what is asked of that world.
+  void expect_warnings(const World& world) { asked_.begin(world); }
+  // Passes on what `pset signal` has asked. Call it just after serve().
+  void warn(const WorldState& state);
+  // As Ranks::program_of().
+  [[nodiscard]] pid_t program_of(size_t position) const;
+  // Those that `spared` names, by position, go to the Leavers.
+  void kill(Time now, std::map<size_t, std::string> spared);
+  // If our last world has been replaced, what has detached from its ranks is killed.
+  void note_latest_world(uint64_t latest);
+  // No world will follow, so what has detached from the last one's ranks may outlive us.
+  void spare_detached();
+  // As Ranks::doubt(), of the last world unless that has been replaced.
+  [[nodiscard]] std::string_view doubt() const { return last_ranks_ ? last_ranks_->doubt() : ""; }
+  // For how long no further rank has started, though it waited only for this node's own work.
+  [[nodiscard]] Duration start_delay() const { return present_ ? present_->delay : Duration(); }
+  // Null without --keep.
+  [[nodiscard]] Keeper* keeper() { return keep_.get(); }
+
+  void watch(Poller& poller);
+  // Moves on, and reports what has happened.
+  void serve(Time now);
+  // True if some of our files in /dev/shm had been removed.
+  [[nodiscard]] bool restore_files();
+  // Does what can wait until nothing else is to be done: clears up, and readies the next world.
+  void tidy();
+  [[nodiscard]] Duration longest_wait(Time now) const;
+
+ private:
+  // What is made for a world before it is known.
+  struct Kit {
+    std::filesystem::path folder;
+    std::unique_ptr<Helper> warden;
+    std::unique_ptr<Permit> permit;
+    std::unique_ptr<Helper> pmix;
+    Reports reports;
+  };
+  struct Part {
+    const World& world;
+    std::filesystem::path folder;
+    Ranks ranks;
+    WireUp wire_up;
+    std::unique_ptr<Input> input;
+    bool held = true;
+    bool starting = true;  // more ranks are to be started
+    bool stopped = false;
+    Time started;
+    Time looked;
+    size_t steps = 0;  // of the start, at the last serve()
+    Duration delay{};
+    ExecWatch execs;
+    Time kill_all_at = kNever;
+    std::map<size_t, std::string> spared;
+  };
+
+  [[nodiscard]] Result<Kit> make_kit();
+  // Null if the ranks need none.
+  [[nodiscard]] Result<std::unique_ptr<Helper>> make_pmix(
+      const std::filesystem::path& folder) const;
+  [[nodiscard]] Result<Kit> take_kit();
+  [[nodiscard]] Result<> write_files(const World& world, const Descriptor& world_file,
+                                     const std::filesystem::path& folder);
+  [[nodiscard]] Result<std::unique_ptr<Input>> open_input(const World& world) const;
+  [[nodiscard]] Ranks make_ranks(Kit& kit, const World& world);
+  void report(const Ranks::Ended& ended, Time now);
+  void start_next_rank(Time now);
+  [[nodiscard]] Result<> start_rank(size_t position);
+  void count_delay(Time now);
+  void look(Time now);
+  [[nodiscard]] Time next_look() const;
+  [[nodiscard]] bool have_ranks_run() const;
+  [[nodiscard]] bool is_held() const;
+
+  const Plan& plan_;
+  Scratch& scratch_;
+  Output& output_;
+  const InputSource& input_;
+  Leavers& leavers_;
+  std::deque<Event>& events_;
+  std::unique_ptr<Keeper> keep_;
+  std::optional<Kit> next_;
+  std::optional<Part> present_;
+  std::optional<Ranks> last_ranks_;  // for what has detached from them
+  // Other nodes may still be in its last fence, which a restarted daemon must be given again.
+  std::optional<fence::Client> last_fence_;
+  std::vector<std::filesystem::path> litter_;
+  std::map<int, uint64_t> warnings_;  // since our last world began; for which world each was
+  uint64_t next_world_ = 0;           // the number after that of our last
+  AskedWarnings asked_;
+  std::set<SlotWarning> owed_;  // of those, the ones that may not have been given
+  Time leased_until_;
+  Time served_;
+  std::string pmix_library_;
+  bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
+};
+
+}  // namespace pset::launch
