@@ -37,9 +37,17 @@
 #include "base/ids.hpp"
 #include "base/result.hpp"
 
-#define PSET_FIELDS(...)                          \
-  auto fields() { return std::tie(__VA_ARGS__); } \
-  auto fields() const { return std::tie(__VA_ARGS__); }
+// Lists the members that are encoded. The functions are templates so that only a file that uses
+// them compiles their tuples, which would otherwise take half of the build's time.
+#define PSET_FIELDS(...)                    \
+  template <class Tie = ::pset::codec::Tie> \
+  auto fields() {                           \
+    return Tie::of(__VA_ARGS__);            \
+  }                                         \
+  template <class Tie = ::pset::codec::Tie> \
+  auto fields() const {                     \
+    return Tie::of(__VA_ARGS__);            \
+  }
 
 // The same, for a class whose members must all be stored. It goes after the last of them, and lists
 // them in their order. It does not compile if one is left out.
@@ -60,6 +68,10 @@ struct Unread {
 };
 
 namespace codec {
+
+struct Tie {
+  static auto of(auto&... members) { return std::tie(members...); }
+};
 
 template <class T, template <class...> class Template>
 inline constexpr bool kIs = false;

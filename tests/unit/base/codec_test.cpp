@@ -94,15 +94,16 @@ TEST(Codec, RefusesAnInvalidValueAndACutOne) {
   EXPECT_FALSE(decode<Sample>(bytes.substr(0, bytes.size() - 1)));
 }
 
+struct WithRuns {
+  Runs runs;
+  PSET_FIELDS(runs)
+};
+struct WithNumbers {
+  std::vector<uint32_t> numbers;
+  PSET_FIELDS(numbers)
+};
+
 TEST(Codec, PacksRunsAndRefusesAPartOfOne) {
-  struct WithRuns {
-    Runs runs;
-    PSET_FIELDS(runs)
-  };
-  struct WithNumbers {
-    std::vector<uint32_t> numbers;
-    PSET_FIELDS(numbers)
-  };
   EXPECT_EQ(encode(WithRuns{{{5, 2, -1}, {9, 1, 1}}}), encode(WithNumbers{{5, 2, 1, 9, 1, 2}}));
   EXPECT_FALSE(decode<WithRuns>(encode(WithNumbers{{5, 2, 1, 9, 1}})));
 }
