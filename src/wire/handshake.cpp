@@ -7,7 +7,7 @@
 namespace pset {
 namespace {
 
-constexpr uint32_t kWireVersion = 11;
+constexpr uint32_t kWireVersion = 12;
 constexpr size_t kCodeBytes = sizeof(Key::bytes);
 
 // Offsets in a Hello.
