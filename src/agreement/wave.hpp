@@ -80,10 +80,11 @@ struct Bulletin {
   Duration lease_left{};  // the most of any Ousted up to `upheaval`
   Duration wall_time{};   // at which a routine beat began: see ClockLead
   Duration round_trip{};  // of recent beats
+  Bitmap accused;         // have been silent for so long that this beat may complete their verdicts
 
   PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
               startup_spent, unbacked, ended_by, upheaval, voteless, may_stop, grants, lease_left,
-              wall_time, round_trip)
+              wall_time, round_trip, accused)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

@@ -38,6 +38,14 @@ Bitmap Evidence::unwatched() const {
   return nodes;
 }
 
+Bitmap Evidence::accused(Time now) const {
+  Bitmap nodes;
+  for (const auto& [node, file] : files_) {
+    if (!walled_until_.contains(node) && now >= beat_wanted(node, file)) nodes.set(node);
+  }
+  return nodes;
+}
+
 void Evidence::forget_old(Time now) {
   std::erase_if(walled_until_, [&](const auto& item) { return now >= item.second; });
   for (auto& [node, file] : files_) {

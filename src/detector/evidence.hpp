@@ -34,6 +34,8 @@ class Evidence {
   void start_afresh(Time now) { counts_from_ = now; }
   // Silent to this daemon, which can't vouch for itself. A beat should call others to watch them.
   [[nodiscard]] Bitmap unwatched() const;
+  // The nodes whose silence is long enough, so that a beat which leaves now may show them dead.
+  [[nodiscard]] Bitmap accused(Time now) const;
 
   struct Findings {
     Bitmap dead;

@@ -42,6 +42,11 @@ void Judge::beat(Time now, bool has_quorum) {
   silence_.beat(now, membership_.committed().voters(), has_quorum);
   lapses_ = silence_.lapses([&](NodeId node) { return matters(node); });
   shift_ += lapses_.empty() ? 1 : 8;
+  accused_ = {};
+  if (is_spared(Cause::kNodeSilent)) return;
+  evidence_.accused(now).for_each([&](NodeId node) {
+    if (matters(node)) accused_.set(node);
+  });
 }
 
 void Judge::backed(Time now, Time started) {
@@ -55,7 +60,8 @@ Bulletin Judge::bulletin() const {
   // A successor may never see the release, from which they count afresh.
   return {.late = std::move(late),
           .shift = shift_ / 8,
-          .lapses = held_ ? std::vector<Lapse>() : lapses_};
+          .lapses = held_ ? std::vector<Lapse>() : lapses_,
+          .accused = accused_};
 }
 
 std::optional<Verdicts> Judge::take_verdicts(Time now) {

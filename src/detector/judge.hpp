@@ -76,6 +76,7 @@ class Judge {
   Time beat_after_ = Time::min();
   Time weigh_at_ = kNever;
   std::vector<Lapse> lapses_;
+  Bitmap accused_;  // by the last routine beat
   bool held_ = false;
   uint32_t shift_ = 0;               // in eighths
   std::map<NodeId, Time> found_at_;  // the nodes that have lately been found dead
