@@ -1,6 +1,8 @@
 // What the program's threads do with a link. The keeper's part is in link_upkeep.cpp.
 #include "client/daemon_link.hpp"
 
+#include "client/exit_report.hpp"
+
 #include <algorithm>
 
 namespace pset {
@@ -325,7 +327,8 @@ void DaemonLink::call_keeper() {
 }
 
 void DaemonLink::give_out(Time now) {
-  for (const Client::Admission& admission : client_.take_admissions()) note_admission(admission);
+  for (const ProcessId process : client_.take_admissions())
+    report_attachment(client_.session().job, process);
   const std::vector<ToDesk> messages = client_.flush(now);
   if (endpoint_ && endpoint_->greeted()) {
     endpoint_->set_reached(client_.session().replica.index());

@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "base/fresh_name.hpp"
 #include "base/address.hpp"
+#include "base/fresh_name.hpp"
 #include "base/own_folder.hpp"
 #include "base/stride.hpp"
 #include "daemon/held_port.hpp"
@@ -66,15 +66,6 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
               name == options.job.name ? " with another host list" : "");
 }
 
-void note_refusal(const std::filesystem::path& dir, const Error& error) {
-  if (error.status != PSET_CONFLICT || is_contested(dir)) return;
-  if (const auto holder = read_job_note(dir); holder && is_fresh_name(holder->identity.name)) return;
-  // A local cluster has addresses of its own, so this daemon can't be a second job's.
-  if (id_of(dir / ".." / kClusterLockName)) return;
-  if (const Result<Descriptor> folder = open_own_folder(dir))
-    std::ignore = open_in(*folder, kRefusedName, O_WRONLY | O_CREAT);
-}
-
 // Commands would look at the cluster's nodes, and not at this daemon.
 Result<> check_not_a_cluster(const DaemonOptions& options) {
   if (!id_of(options.dir / kClusterLockName) || read_log_header(options.dir)) return {};
@@ -102,10 +93,10 @@ Result<> check_address(const DaemonOptions& options) {
   return DurableLog::find({options.dir, options.self.address}).map([](const auto&) {});
 }
 
-// Without a name, a new job's empty daemon is byte for byte an earlier job's after a reboot.
+// Without a name of its own, a new job's empty daemon is byte for byte an earlier job's after a
+// reboot.
 Result<> check_named(const DaemonOptions& options) {
-  const bool is_schedulers = !options.claim.scheduled.empty() && !options.job.name.empty();
-  if (is_fresh_name(options.job.name) || is_schedulers || options.allow_unnamed) return {};
+  if (is_fresh_name(options.job.name) || options.allow_unnamed) return {};
   const Result<bool> begun = has_log_of(options.dir, options.job);
   if (!begun || *begun) return begun.map([](bool) {});
   // The rest of its script must not take an earlier job's end for its own.
@@ -159,7 +150,9 @@ JobNote note_for(const DaemonOptions& options, const Result<JobNote>& old) {
   }
   note.some_hosts =
       old && old->identity == note.identity ? old->some_hosts : some_of(options.hosts);
-  note.wants_name = !options.job.name.empty() && note.scheduled.empty() && !options.allow_unnamed;
+  // Two runs can share a scheduler's job. Only an earlier release's job goes by that name alone.
+  const bool is_schedulers = !note.scheduled.empty() && !is_fresh_name(options.job.name);
+  note.wants_name = !options.job.name.empty() && !is_schedulers && !options.allow_unnamed;
   return note;
 }
 
@@ -184,8 +177,7 @@ Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
   return check_not_a_cluster(options)
       .and_then([&] { return check_names_are_free(options.dir); })
       .and_then([&] {
-        return patiently(logger, for_lock, holder, [&] { return lock_or_contest(options); })
-            .or_else([&](const Error& error) { note_refusal(options.dir, error); });
+        return patiently(logger, for_lock, holder, [&] { return lock_or_contest(options); });
       })
       .and_then([&](DirectoryLock lock) {
         const auto take_port = [&] { return hold_port(options.self.address); };

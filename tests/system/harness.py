@@ -39,6 +39,9 @@ for variable in ("PSET_DIR", "PSET_JOB", "PSET_JOB_ID", "PSET_ALLOW_UNNAMED", "S
                  "SLURM_JOB_ID_HET_GROUP_0", "LSB_JOBID", "PBS_JOBID"):
     os.environ.pop(variable, None)
 
+# How each command exits when it can't tell the job's status.
+CANNOT_TELL = {"wait": 125, "launch": 1}
+
 
 def eventually(probe, patience_s=PATIENCE_S):
     """Returns probe()'s first true result. The limit only keeps a broken build from hanging."""

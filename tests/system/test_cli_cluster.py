@@ -144,11 +144,11 @@ def test_wait_reads_the_note_of_an_end_that_the_log_lacks(make_cluster):
 
 
 def test_wait_gives_up_on_a_job_that_died(cluster):
-    assert cluster.pset("wait", "--timeout", "1ms").returncode == 1
+    assert cluster.pset("wait", "--timeout", "1ms").returncode == 125
     for node in range(3):
         cluster.kill_daemon(node)
     done = cluster.pset("wait", "--patience", "0")
-    assert done.returncode == 1 and "no log there shows the job's end" in done.stderr
+    assert done.returncode == 125 and "no log there shows the job's end" in done.stderr
 
 
 @pytest.mark.parametrize("then, status", [("end", 0), ("end", 42), ("leave", 0), ("leave", 9)])

@@ -21,7 +21,7 @@ def crash(job, rank):
 
 def test_every_command_has_help_and_documentation():
     commands = re.findall(r"^  ([a-z]+)  ", run_pset("--help").stdout, re.MULTILINE)
-    assert len(commands) == 28
+    assert {"run", "name", "report"} <= set(commands) and len(commands) >= 29
     manual = (ROOT / "man/pset.1").read_text().replace("\\-", "-")
     reference = (ROOT / "docs/commands.md").read_text()
     for command in commands:

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from by_hand import ONE_RANK, Job
-from harness import PATIENCE_S, run_pset
+from harness import CANNOT_TELL, PATIENCE_S, run_pset
 
 
 def test_another_jobs_history_is_refused(make_cluster):
@@ -49,7 +49,7 @@ def test_a_script_that_is_run_again_does_not_succeed_on_the_first_runs_end(make_
     assert init.wait(PATIENCE_S) == 1 and "another --dir or --job" in init.stderr.read()
     for command in [["wait"], ["launch", "true"]]:
         done = job.pset(1, command[0], "--patience=0", *command[1:])
-        assert done.returncode == 1 and "a second job" in done.stderr
+        assert done.returncode == CANNOT_TELL[command[0]] and "a second job" in done.stderr
     assert "ended with status 0" in job.pset(1, "log").stdout
 
     first = job.id
@@ -69,7 +69,7 @@ def test_a_rerun_does_not_succeed_on_the_first_end_where_init_does_not_run(make_
         job.kill(2)
     job.spawn(2).wait(PATIENCE_S)
     done = job.pset(2, "wait", "--patience=0")
-    assert done.returncode == 1 and "a second job" in done.stderr
+    assert done.returncode == 125 and "a second job" in done.stderr
     rank = job.start_rank(2, stderr=subprocess.PIPE)
     assert "a second job" in rank.communicate(timeout=PATIENCE_S)[1]
 
@@ -82,4 +82,5 @@ def test_a_rerun_does_not_succeed_on_the_first_end_before_its_daemon_starts(make
     early = job.start_pset(1, command[0], "--patience=3s", *command[1:])
     assert "waiting" in early.stderr.readline()
     job.spawn(1)
-    assert early.wait(PATIENCE_S) == 1 and "a second job" in early.stderr.read()
+    assert early.wait(PATIENCE_S) == CANNOT_TELL[command[0]]
+    assert "a second job" in early.stderr.read()

@@ -98,4 +98,4 @@ def test_a_watch_beside_a_frozen_daemon_outlasts_the_replacement_of_the_others(m
 
 def test_a_waits_timeout_holds_while_it_waits_for_its_run(job):
     done = job.pset(1, "wait", "--id=1234", "--patience=1h", "--timeout=100ms")
-    assert done.returncode == 1 and "and not job" in done.stderr
+    assert done.returncode == 125 and "and not job" in done.stderr

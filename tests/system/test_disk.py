@@ -162,7 +162,7 @@ def test_a_second_run_on_a_full_disk_does_not_take_the_first_ones_end(job):
         daemon.wait(PATIENCE_S)
     runs.start(3)  # which removes the note, the only word of the end there
     done = runs.pset(3, "wait", "--patience=0", "--timeout=2s")
-    assert done.returncode == 1 and "a second job has tried" in done.stderr
+    assert done.returncode == 125 and "a second job has tried" in done.stderr
 
 
 def test_a_second_job_is_kept_out_of_a_folder_on_a_full_disk(job):
@@ -528,7 +528,7 @@ def test_a_joiner_with_a_full_disk_does_not_take_a_sound_job_for_stalled(job, ha
     hand.start(4)
     eventually(lambda: hand.status(4).get("job") == hand.id)
     done = hand.pset(4, "wait", "--stall=2s", "--timeout=4s")
-    assert done.returncode == 1 and "has not ended after" in done.stderr, done.stderr
+    assert done.returncode == 125 and "has not ended after" in done.stderr, done.stderr
     pset.attach(hand.dir(1), rank=0).close()
     done = hand.pset(4, "wait", "--stall=2s", "--timeout=30s")
     assert done.returncode == 75 and "vacant rank" in done.stderr, done.stderr
@@ -542,4 +542,4 @@ def test_a_joiner_whose_disk_begins_to_hang_does_not_take_the_job_for_stalled(jo
     hand.begin()
     eventually(lambda: hand.status(4).get("job") == hand.id)
     done = hand.pset(4, "wait", "--stall=2s", "--timeout=4s")
-    assert done.returncode == 1 and "has not ended after" in done.stderr, done.stderr
+    assert done.returncode == 125 and "has not ended after" in done.stderr, done.stderr

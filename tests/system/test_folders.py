@@ -77,7 +77,7 @@ def test_a_daemon_that_puts_its_log_back_shelves_that_of_a_job_in_between(site):
     first.daemons[1].send_signal(signal.SIGCONT)
     eventually(lambda: "put it back" in first.messages(1))
     first.kill(1)
-    assert first.pset(1, "wait", "--patience=0").returncode == 1
+    assert first.pset(1, "wait", "--patience=0").returncode == 125
     assert second.spawn(1).wait(PATIENCE_S) == 0
     assert second.pset(1, "log").stdout.count("ended with status 7") == 1
 
@@ -121,7 +121,7 @@ def test_wait_takes_no_end_from_before_its_start_though_the_folder_is_removed(si
     assert "waiting" in wait.stderr.readline()
     job.kill(1)
     shutil.rmtree(job.dir(1))
-    assert wait.wait(PATIENCE_S) == 1 and f"--id {job.id}" in wait.stderr.read()
+    assert wait.wait(PATIENCE_S) == 125 and f"--id {job.id}" in wait.stderr.read()
 
 
 def test_a_log_without_its_note_gives_another_job_no_status(site):
@@ -130,7 +130,7 @@ def test_a_log_without_its_note_gives_another_job_no_status(site):
     job.daemons[1].wait(PATIENCE_S)
     (job.dir(1) / "_pset.job").unlink()
     done = Job(site, [1], PSET_JOB="ebb").pset(1, "wait", "--patience=100ms")
-    assert done.returncode == 1 and 'belongs to job "tide"' in done.stderr
+    assert done.returncode == 125 and 'belongs to job "tide"' in done.stderr
     assert job.pset(1, "wait", "--patience=0").returncode == 0
 
 
@@ -156,7 +156,7 @@ def test_a_daemon_refuses_a_whole_clusters_folder(site):
     job = Job(site, [1])
     job.dir = lambda node: site.dir
     assert job.spawn(1).wait(PATIENCE_S) == 2 and "whole cluster's" in job.messages(1)
-    assert site.pset("wait").returncode == 1
+    assert site.pset("wait").returncode == 125
     site.up(1).json("down")
     assert site.pset("wait", "--patience=0").returncode == 143
 

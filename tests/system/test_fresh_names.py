@@ -9,6 +9,7 @@ from by_hand import Job, host
 from harness import PATIENCE_S, eventually, run_pset
 from test_scheduler_acts import end_through, end_without, signal_all
 from test_shortage import ran_in_own_network
+from test_which_run import copy_folder, end
 
 
 def named(cluster, nodes, **options):
@@ -51,7 +52,7 @@ def test_a_deposed_coordinator_passes_off_no_end_to_the_next_run(make_cluster, r
                for run in (job, named(job.cluster, job.nodes))]
     time.sleep(2)
     signal_all(others, signal.SIGCONT)
-    assert [waiter.wait(PATIENCE_S) for waiter in waiters] == [7, 1]
+    assert [waiter.wait(PATIENCE_S) for waiter in waiters] == [7, 125]
 
 
 def test_a_second_runs_process_never_works_in_the_first(make_cluster):
@@ -76,3 +77,12 @@ def test_a_daemon_that_is_started_twice_ends_no_restarted_rank(make_cluster):
     assert job.spawn(1).wait() == 1
     with pytest.raises(subprocess.TimeoutExpired):
         again.wait(6)
+
+
+def test_the_name_is_enough_to_ask_a_copy_of_an_ended_jobs_folder(make_cluster):
+    job = named(make_cluster(), [1]).begin()
+    end(job, 7)
+    copy_folder(job.dir(1), job.dir(2))
+    assert job.pset(2, "wait", "--patience=100ms").returncode == 7
+    assert job.id in job.pset(2, "log").stdout
+    assert named(job.cluster, [1]).pset(2, "wait", "--patience=100ms").returncode == 125

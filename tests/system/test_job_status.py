@@ -239,7 +239,7 @@ def test_a_total_restart_before_the_results_are_written_fails_the_job(start):
         job.cluster.kill_daemon(node)
     for task in job.tasks:
         task.kill()
-    assert job.cluster.pset("wait", "--patience", "0").returncode == 1
+    assert job.cluster.pset("wait", "--patience", "0").returncode == 125
     assert job.cluster.pset("report", "-o", job.cluster.folder / "page").returncode == 1
     for node in range(3):
         job.cluster.restart_daemon(node)

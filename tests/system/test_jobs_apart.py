@@ -119,7 +119,7 @@ def test_another_jobs_processes_and_commands_are_kept_from_a_daemon(site):
     assert first.daemons[1].wait(PATIENCE_S) == 0
     # Nor does the first job's end count for the second.
     assert "Unreachable" in refusal_of_attach(second, 1)
-    assert second.pset(1, "wait", "--patience=0").returncode == 1
+    assert second.pset(1, "wait", "--patience=0").returncode == 125
 
 
 def test_a_directory_that_two_unnamed_jobs_want_takes_nobody_new(site):

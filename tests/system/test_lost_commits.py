@@ -58,7 +58,23 @@ def test_a_second_recovery_that_loses_the_first_uses_none_of_its_versions(job):
     job.kill(2, 3)
     shutil.copy(old, job.dir(3))
     recover_without_node_1(job)
-    assert create(job, "ice") > lost
+    again = create(job, "ice")
+    assert again > 10**6 and again // 10**6 != lost // 10**6  # a row of its own
+
+
+def test_the_manuals_way_to_restore_copies_uses_no_version_again(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+    job.kill(1, 2, 3)
+    copies = {node: (job.dir(node) / "log").read_bytes() for node in job.nodes}
+    for node in job.nodes:
+        job.start(node)
+    assert create(job, "ice") == 1
+    job.kill(1, 2, 3)
+    for node, copy in copies.items():
+        (job.dir(node) / "log").write_bytes(copy)
+    recover_without_node_1(job)
+    job.start(1)
+    assert create(job, "ice", 1) > 10**6
 
 
 def test_a_process_follows_a_skip_and_reads_all_versions_on_both_sides(make_cluster):

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from by_hand import Job
-from harness import BIN, PATIENCE_S, eventually, is_running
+from harness import BIN, CANNOT_TELL, PATIENCE_S, eventually, is_running
 
 import pset
 
@@ -41,7 +41,7 @@ def test_wait_neither_guesses_nor_asks_for_a_requeue_when_nobody_is_left_to_tell
         cluster.kill_daemon(node)
     cluster.restart_daemon(2)
     done = cluster.pset("wait", "--patience=3s", "--stall=2s", "--timeout=20s", node=2)
-    assert done.returncode == 1 and "may have ended" in done.stderr, done.stderr
+    assert done.returncode == 125 and "may have ended" in done.stderr, done.stderr
 
 
 def test_a_process_stops_waiting_when_nobody_is_left_to_tell(make_cluster):
@@ -77,7 +77,8 @@ def test_beside_a_daemon_that_is_back_empty_at_the_end(make_cluster, in_time):
     for command in [job.start_pset(3, "wait", "--patience=1s", "--stall=3s", "--timeout=30s"),
                     job.start_pset(3, "launch", "--patience=1s", "--slots=1", "--", "true")]:
         reason = command.communicate(timeout=40)[1]
-        assert command.returncode == 1 and "may have ended" in reason, reason
+        assert command.returncode == CANNOT_TELL[command.args[1]], reason
+        assert "may have ended" in reason, reason
         assert ("with status 7" in reason) == in_time
 
 
@@ -93,10 +94,10 @@ def test_the_next_job_on_the_same_ports_does_not_pass_for_that_daemons_peers(mak
         first.daemons[node].wait(60)
         second.start(node, "--port=7738")
     done = first.pset(3, "wait", "--patience=1s", "--timeout=10s")
-    assert done.returncode == 1 and "with status 7" in done.stderr, done.stderr
+    assert done.returncode == 125 and "with status 7" in done.stderr, done.stderr
 
 
-@pytest.mark.parametrize("others, status", [([], 1), ([1, 2], 75)])
+@pytest.mark.parametrize("others, status", [([], 125), ([1, 2], 75)])
 def test_the_next_run_of_one_name_does_not_get_the_last_ones_end(make_cluster, others, status):
     first = Job(make_cluster(), [1, 2, 3], "a", PSET_JOB="tide").begin()
     first.kill(3)
@@ -158,7 +159,8 @@ def test_a_launcher_and_wait_give_up_when_the_next_job_has_the_other_ports(make_
     first.start(3)
     for command in (first.start_pset(3, "launch", "--patience=2s", "--", "true"),
                     first.start_pset(3, "wait", "--patience=2s")):
-        assert "may have ended" in command.communicate(timeout=30)[1] and command.returncode == 1
+        assert "may have ended" in command.communicate(timeout=30)[1]
+        assert command.returncode == CANNOT_TELL[command.args[1]]
 
 
 SLEEPER = """
@@ -357,3 +359,11 @@ def test_a_sleeper_learns_its_meeting_held_if_its_waiting_daemon_is_stopped(make
     cluster.json("down")
     sleeper.send_signal(signal.SIGCONT)
     assert sleeper.communicate(timeout=60)[0] == f"{held.number}\n"
+
+
+def test_wait_that_starts_beside_a_frozen_daemon_hears_an_early_end(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3], PSET_JOB="tide").begin()
+    job.daemons[3].send_signal(signal.SIGSTOP)
+    waiter = job.start_pset(3, "wait", "--patience=5s", "--id", job.id)
+    eventually(lambda: job.pset(1, "end", "--status=7").returncode == 0 or job.status(1)["ended"])
+    assert waiter.wait(PATIENCE_S) == 7, waiter.stderr.read()

@@ -314,7 +314,7 @@ def test_wait_does_not_follow_a_run_that_had_ended_before(site):
     job.kill(3)
     for node in 1, 2:
         job.daemons[node].send_signal(signal.SIGCONT)
-    assert wait.wait(PATIENCE_S) == 1
+    assert wait.wait(PATIENCE_S) == 125
 
 
 def test_wait_does_not_wait_for_too_few_daemons_to_begin_a_run(site):
@@ -324,7 +324,7 @@ def test_wait_does_not_wait_for_too_few_daemons_to_begin_a_run(site):
     wait = job.start_pset(3, "wait", "--patience=2s")
     time.sleep(0.5)  # for its first look
     job.kill(3)
-    assert wait.wait(PATIENCE_S) == 1
+    assert wait.wait(PATIENCE_S) == 125
 
 
 def test_wait_follows_a_job_whose_daemon_here_died_before_both_began(site):

@@ -21,6 +21,7 @@ def program(text):
 
 
 SLEEPER = program("time.sleep(600)")
+COMMITTER = program('me.rebuild("coupled")\nme.commit("coupled", 1, 10)\ntime.sleep(600)')
 # It stops as soon as a change is foretold, so a repair and its meeting mostly share an entry.
 MODEL = program("""
 while True:
@@ -46,6 +47,47 @@ def test_a_recovery_takes_time_and_each_fault_undoes_a_parents_work(cluster):
     assert [fault["lost_ms"] >= 300 for fault in faults] == [True, True]
 
 
+def commit_and_report(job, fault):
+    """Returns the report's first fault, and the seconds from before the commit until `fault`."""
+    ranks = [job.start_rank(3, 0, COMMITTER)]
+    began = time.monotonic()
+    eventually(lambda: "kept the value 10" in job.pset(1, "log", "--all").stdout)
+    worked = fault(ranks[0]) - began
+    return eventually(
+        lambda: json.loads(job.pset(1, "report", "--json", "-o", os.devnull).stdout).get("faults")
+    )[0], worked
+
+
+def test_a_nodes_silence_is_no_work_lost(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3])
+    for node in job.nodes:
+        job.start(node)
+    job.init("--node-timeout=6s", "--process-timeout=6s")
+    job.start_rank(1, 1)
+
+    def silence(rank):
+        job.daemons[3].send_signal(signal.SIGSTOP)
+        rank.send_signal(signal.SIGSTOP)
+        return time.monotonic()
+    fault, worked = commit_and_report(job, silence)
+    assert fault["lost_ms"] < 1000 * worked + 3000  # the silence lasts for 6 s
+
+
+def test_a_power_cut_is_no_work_lost(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3]).begin()
+
+    def cut(rank):
+        job.kill(1, 2, 3)
+        rank.kill()
+        stopped = time.monotonic()
+        time.sleep(8)
+        for node in job.nodes:
+            job.start(node)
+        return stopped
+    fault, worked = commit_and_report(job, cut)
+    assert fault["lost_ms"] < 1000 * worked + 7000
+
+
 def test_a_repair_stands_when_the_members_finish_and_leave(make_cluster):
     job = make_cluster().up(3, TWO_SETS)
     done = job.folder / "done"
@@ -57,7 +99,7 @@ def test_a_repair_stands_when_the_members_finish_and_leave(make_cluster):
     done.touch()
     eventually(lambda: job.status()["processes"] == 0)
     stalled = job.pset("wait", "--stall=1ms", "--timeout=20s")
-    assert stalled.returncode == 1 and "every member has left" in stalled.stderr
+    assert stalled.returncode == 125 and "every member has left" in stalled.stderr
     job.json("end")
     summary = report(job)[0]
     assert summary["whole"] and summary["faults"][0]["recovery"] == "repaired"

@@ -34,7 +34,7 @@ def test_a_users_files_outlive_two_jobs_and_mean_nothing_to_them(job, later):
     assert job.pset(1, "wait", "--patience=0").returncode == 7
     following = Job(job.cluster, [1], PSET_JOB="next").begin()
     following.kill(1)
-    assert following.pset(1, "wait", "--patience=0").returncode == 1
+    assert following.pset(1, "wait", "--patience=0").returncode == 125
     assert {name: (job.dir(1) / name).read_text() for name in NAMES} == dict.fromkeys(NAMES, TEXT)
 
 
@@ -58,7 +58,7 @@ def test_notes_under_their_released_names_are_read_and_go_with_their_job(job):
     assert "set PSET_JOB='tide'" in second.pset(1, "log").stderr
     second.begin().kill(1)
     assert not {"job", "ended"} & set(os.listdir(job.dir(1)))
-    assert second.pset(1, "wait", "--patience=0").returncode == 1
+    assert second.pset(1, "wait", "--patience=0").returncode == 125
 
 
 def test_a_local_cluster_deletes_no_users_file_with_the_job_before_last(make_cluster):

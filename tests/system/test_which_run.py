@@ -1,6 +1,5 @@
 """Commands answer for no other run, though it has the same name, hosts and folders."""
 
-import contextlib
 import json
 import os
 import shutil
@@ -11,7 +10,7 @@ from pathlib import Path
 import pset
 import pytest
 from by_hand import Job
-from harness import BIN, PATIENCE_S, eventually, run_pset
+from harness import BIN, CANNOT_TELL, PATIENCE_S, eventually, run_pset
 
 BEYOND_THE_HANDOVER_S = 6
 
@@ -41,7 +40,7 @@ def test_wait_outlasts_a_late_daemon_and_names_the_last_runs_id(make_cluster):
     job = begin(make_cluster(), 1)
     end(job)
     again = job.pset(1, "wait", "--patience=100ms")
-    assert again.returncode == 1 and f"pset wait --id {job.id}" in again.stderr
+    assert again.returncode == 125 and f"pset wait --id {job.id}" in again.stderr
     wait = job.start_pset(1, "wait")
     assert_still_waits(wait)
     start_afresh(job, 1)
@@ -59,7 +58,7 @@ def test_the_status_in_a_released_folder_is_given_only_for_its_id(make_cluster):
     job = begin(make_cluster(), 1)
     end(job)
     take_released_names(job.dir(1))
-    assert job.pset(1, "wait", "--patience=100ms").returncode == 1
+    assert job.pset(1, "wait", "--patience=100ms").returncode == 125
     assert job.pset(1, "wait", "--id", job.id).returncode == 0
 
 
@@ -108,7 +107,7 @@ def test_wait_with_an_id_answers_for_that_run_as_often_as_asked_and_for_no_other
     for _ in range(2):
         assert job.pset(1, "wait", "--id", second).returncode == 7
     refused = job.pset(1, "wait", "--id", job.id, "--patience=100ms")
-    assert refused.returncode == 1 and f"and not job {job.id}" in refused.stderr
+    assert refused.returncode == 125 and f"and not job {job.id}" in refused.stderr
     for bad in "", "0", "tide", "1" * 17:
         assert job.pset(1, "wait", "--id", bad).returncode == 2
 
@@ -122,7 +121,7 @@ def test_wait_does_not_go_over_to_the_run_that_replaces_the_one_it_has_seen_at_w
     start_afresh(job, 1)
     end(job.init(), 7)
     wait.send_signal(signal.SIGCONT)
-    assert wait.wait(PATIENCE_S) == 1
+    assert wait.wait(PATIENCE_S) == 125
 
 
 def test_nobody_takes_an_end_from_the_last_runs_daemon_while_that_lingers(make_cluster):
@@ -132,8 +131,8 @@ def test_nobody_takes_an_end_from_the_last_runs_daemon_while_that_lingers(make_c
     eventually((job.dir(1) / "_pset.ended").exists)
     for command in ["wait"], ["launch", "true"]:
         done = job.pset(1, command[0], "--patience=200ms", *command[1:])
-        assert done.returncode == 1 and "no new run has come" in done.stderr
-    assert job.pset(3, "wait", "--patience=2s").returncode == 1  # from the others
+        assert done.returncode == CANNOT_TELL[command[0]] and "no new run has come" in done.stderr
+    assert job.pset(3, "wait", "--patience=2s").returncode == 125  # from the others
     with pytest.raises(pset.Unreachable, match="no new daemon has come"):
         pset.attach(job.dir(1), rank=0, timeout=3)
 
@@ -185,33 +184,13 @@ def copy_folder(source, target):
     shutil.copytree(source, target, symlinks=True, ignore=shutil.ignore_patterns("*.sock"))
 
 
-@pytest.mark.xfail(reason="the run that the id names may be about to start there",
-                   match="and not job 0000000000001234")
-def test_a_copied_folder_is_read_whatever_run_the_id_names(make_cluster):
-    job = begin(make_cluster(), 1)
-    end(job)
-    copy_folder(job.dir(1), job.dir(2))
-    job.env["PSET_JOB_ID"] = "1234"
-    done = job.pset(2, "log")
-    assert job.id in done.stdout, done.stderr
-
-
-@pytest.mark.xfail(reason="the next run may be about to start there", match="no new run has come")
-def test_wait_needs_no_id_for_a_copied_folder(make_cluster):
-    job = begin(make_cluster(), 1)
-    end(job, 7)
-    copy_folder(job.dir(1), job.dir(2))
-    done = job.pset(2, "wait", "--patience=100ms")
-    assert done.returncode == 7, done.stderr
-
-
 def test_a_run_that_is_late_in_a_copied_folder_does_not_get_the_copied_status(make_cluster):
     job = begin(make_cluster(), 1)
     end(job)
     copy_folder(job.dir(1), job.dir(2))
     for command in ["wait"], ["launch", "true"]:
         done = job.pset(2, command[0], "--patience=100ms", *command[1:])
-        assert done.returncode == 1 and "no new run has come" in done.stderr
+        assert done.returncode == CANNOT_TELL[command[0]] and "no new run has come" in done.stderr
     for flag in f"--id={job.id}", "--patience=0":
         assert job.pset(2, "wait", flag).returncode == 0
     job.env["PSET_JOB_ID"] = "1234"
@@ -223,7 +202,7 @@ def test_wait_needs_no_id_for_a_shelf(make_cluster):
     job = begin(make_cluster(), 1)
     end(job, 7)
     (job.dir(1) / "_pset.lock").write_text("")  # as a full disk leaves it
-    assert job.pset(1, "wait", "--patience=100ms").returncode == 1
+    assert job.pset(1, "wait", "--patience=100ms").returncode == 125
     job.env["PSET_JOB"] = "ebb"
     job.start(1)
     [shelf] = (job.dir(1) / "earlier").iterdir()
@@ -246,19 +225,6 @@ def test_pset_down_stops_no_other_run_than_its_id_names(make_cluster):
     assert down.returncode == 1 and cluster.status()["state"] == "running"
 
 
-def test_a_process_whose_rank_was_taken_leaves_whenever_a_second_daemon_is_refused(make_cluster):
-    job = begin(make_cluster(), 1)
-    second = Job(job.cluster, [1], PSET_JOB="tide")
-    first = job.start_rank(1)
-    eventually(lambda: job.status(1)["processes"] == 1)
-    rank = second.start_rank(1)
-    eventually(lambda: job.status(1)["processes"] == 2)
-    assert_still_waits(rank)
-    assert second.spawn(1).wait() == 1
-    rank.wait(PATIENCE_S)
-    assert first.poll() is None
-
-
 def test_a_local_clusters_daemon_that_is_started_twice_ends_no_restarted_rank(make_cluster):
     cluster = make_cluster().up(1)
     first = cluster.start_rank(0, 0)
@@ -271,33 +237,6 @@ def test_a_local_clusters_daemon_that_is_started_twice_ends_no_restarted_rank(ma
     second = cluster.start(command, stderr=subprocess.PIPE)
     assert "earlier daemon" in second.communicate(timeout=PATIENCE_S)[1]
     assert_still_waits(again)
-
-
-@pytest.mark.xfail(reason="without an id, it looks like a second job's", match="it was ended")
-def test_a_daemon_that_is_started_twice_by_hand_ends_no_restarted_rank(make_cluster):
-    job = begin(make_cluster(), 1)
-    first = job.start_rank(1)
-    eventually(lambda: job.status(1)["processes"] == 1)
-    first.kill()
-    eventually(lambda: job.status(1)["processes"] == 0)
-    again = job.start_rank(1)
-    eventually(lambda: job.status(1)["processes"] == 1)
-    assert job.spawn(1).wait() == 1
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        again.wait(PATIENCE_S)
-    assert again.poll() is None, "it was ended"
-
-
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
-                   reason="without an id, nothing tells it from a late process of the first job")
-def test_a_process_that_is_long_before_its_refused_daemon_leaves_the_job_of_that_name(make_cluster):
-    job = begin(make_cluster(), 1)
-    second = Job(job.cluster, [1], PSET_JOB="tide")
-    rank = second.start_rank(1)
-    eventually(lambda: job.status(1)["processes"] == 1)
-    assert_still_waits(rank)
-    assert second.spawn(1).wait() == 1
-    rank.wait(2)
 
 
 @pytest.mark.parametrize("status", [0, 7])

@@ -36,6 +36,8 @@ constexpr Duration kFirstLooks = 8 * kLookInterval;
 constexpr Duration kSurelyTold = 10s;
 
 constexpr int kExitStalled = EX_TEMPFAIL;
+// A status of its own, as timeout(1) has, so that a script can tell it from a job's 1.
+constexpr int kExitUnknown = 125;
 
 struct WaitOptions {
   Duration timeout{};  // 0 for none
@@ -204,7 +206,7 @@ class NodeWatch {
     }
     if (status || has_daemon(dir_)) {
       if (peers_.empty() && log_has_changed()) {
-        if (std::optional<End> end = learn_from_log()) return {end};
+        if (std::optional<End> end = learn_from_log(status.has_value())) return {end};
       }
       std::optional<End> end = look_elsewhere(std::nullopt).end;
       if (!end && may_have_missed_the_end()) {
@@ -215,7 +217,7 @@ class NodeWatch {
       return {.end = std::move(end), .stall = status ? stall_in(*status) : Stall()};
     }
     if (log_has_changed()) {
-      if (std::optional<End> end = learn_from_log()) return {end};
+      if (std::optional<End> end = learn_from_log(false)) return {end};
     }
     // A slow disk may have kept the end from the log.
     if (const std::optional<int32_t> noted = read_end_note(dir_, run())) {
@@ -321,12 +323,13 @@ class NodeWatch {
     return std::exchange(log_stamp_, stamp) != stamp;
   }
 
-  // The log may be damaged, or be moved as it is read. Other nodes can still tell.
-  std::optional<End> learn_from_log() {
+  // The log may be damaged, or be moved as it is read. Other nodes can still tell. A second call
+  // to a frozen daemon would last for longer than those stay after the job's end.
+  std::optional<End> learn_from_log(bool has_answered) {
     if (is_another(run_id_in(dir_))) return std::nullopt;
     Roster roster;
     try {
-      JobLog log(dir_);
+      JobLog log = has_answered ? JobLog(dir_) : JobLog::from_files(dir_);
       if (log.lacks_entries()) progress(log.gap());
       if (std::optional<End> end = log.end(); end || !peers_.empty()) return end;
       known_ = log.last();
@@ -408,7 +411,7 @@ void await_directory(const fs::path& dir, Duration patience) {
     throw Failure(PSET_BAD_ARGUMENT, "{} is not a directory", dir.string());
 }
 
-int wait(const Context& context, const WaitOptions& options) {
+int await_status(const Context& context, const WaitOptions& options) {
   outlive_readers();
   const Duration for_the_start = options.timeout == Duration::zero()
                                      ? options.patience
@@ -468,13 +471,21 @@ int wait(const Context& context, const WaitOptions& options) {
     } else if (overdue) {
       context.out.print(
           Failure(PSET_TIMED_OUT, "the job {} for {}", stall.what, format_duration(options.stall)));
-      return finished ? kExitFailure : kExitStalled;  // to run a finished job again would not help
+      return finished ? kExitUnknown : kExitStalled;  // to run a finished job again would not help
     }
     if (options.timeout != Duration::zero() && current_time() - start >= options.timeout) {
       throw Failure(PSET_TIMED_OUT, "the job has not ended after {}",
                     format_duration(options.timeout));
     }
   }
+}
+
+int wait(const Context& context, const WaitOptions& options) try {
+  return await_status(context, options);
+} catch (const Failure& failure) {
+  if (failure.exit_code() == kExitBadInput) throw;
+  context.out.print(failure);
+  return kExitUnknown;
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ class Chronicler {
     for (Fault& fault : story_.faults) {
       const auto timed = replay_.repairs().find(fault.stages.epoch);
       if (timed != replay_.repairs().end()) fault.stages = timed->second;
+      end_work_at_silence(fault);
     }
     close_nodes();
     judge();
@@ -52,7 +53,7 @@ class Chronicler {
     if (!layout_ && !replay_.directory().layout().sets.empty())
       layout_ = replay_.directory().layout();
     if (event.kind == EventKind::kBegin) story_.begin = event.time;
-    story_.last = std::max(story_.last, event.time);
+    const Duration before = std::exchange(story_.last, std::max(story_.last, event.time));
     story_.nodes.resize(replay_.roster().seats());
     switch (event.kind) {
       case EventKind::kProgress:
@@ -91,11 +92,37 @@ class Chronicler {
           recoveries_.note_fatal(blamed_->fault);
         }
         break;
+      case EventKind::kElection:
+        unheard_ = {before, event.time};
+        break;
+      case EventKind::kRoster:
+        note_restarts(event);
+        break;
       default:
         break;
     }
     const std::string host = event.origin ? replay_.host_of(*event.origin) : "";
     story_.milestones.push_back({event.time, replay_.headline(event) + name_asker(event.by, host)});
+  }
+
+  // A coordinator that has itself just started was elected after a power cut or the like. The log
+  // can't tell when that struck, so no work is known to have been done since its last entry.
+  void note_restarts(const Event& event) {
+    const std::optional<NodeId> coordinator = replay_.coordinator();
+    if (!event.is_restart || !coordinator || !event.nodes.test(*coordinator)) return;
+    const auto [from, to] = std::exchange(unheard_, {});
+    if (to <= from) return;
+    work_.stand_still(from, to);
+    story_.milestones.push_back(
+        {event.time, "the daemons were down for up to " + rough_duration(to - from)});
+  }
+
+  // Work stops when a node falls silent, and the recovery is counted from then on.
+  static void end_work_at_silence(Fault& fault) {
+    if (!fault.lost) return;
+    const Duration silence = std::min(fault.lost->time, fault.before_verdict());
+    fault.lost->time -= silence;
+    if (fault.outage) *fault.outage += silence;
   }
 
   // It is charged to the fault that began it, so that no time counts twice.
@@ -302,8 +329,9 @@ class Chronicler {
   Recoveries recoveries_{[this](const Set& set) { return is_damaged(set, replay_.directory()); }};
   std::map<size_t, Index> entries_;  // by fault
   WorkLedger work_;
-  std::optional<size_t> outage_of_;  // the fault since which no world has made progress
-  std::optional<Blame> blamed_;      // the last of a rank
+  std::pair<Duration, Duration> unheard_;  // from the entry before the last election until that
+  std::optional<size_t> outage_of_;        // the fault since which no world has made progress
+  std::optional<Blame> blamed_;            // the last of a rank
 };
 
 // A daemon that hears a quorum may still be far behind it. Returns why that can't be ruled out.

@@ -63,6 +63,18 @@ JobLog::JobLog(const fs::path& dir) {
     if (daemon.error().status == PSET_CONFLICT && !gap_.empty())
       gap_ += "; " + daemon.error().message;
   }
+  note_damage();
+}
+
+JobLog JobLog::from_files(const fs::path& dir) {
+  must(check_owner(dir));
+  JobLog log;
+  log.read_alone(dir);
+  log.note_damage();
+  return log;
+}
+
+void JobLog::note_damage() {
   if (log_ && !log_->damage().empty() && told_.empty())
     lack("showing the log up to its damage: " + log_->damage());
 }

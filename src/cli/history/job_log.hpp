@@ -18,6 +18,8 @@ class JobLog {
   // Of a local cluster, the log that is known to be committed furthest. Fails if the
   // directory is of another job than the caller.
   explicit JobLog(const std::filesystem::path& dir);
+  // The same without asking a daemon, for a caller whose own call has just had no answer.
+  [[nodiscard]] static JobLog from_files(const std::filesystem::path& dir);
 
   // The last entry that is known to be committed.
   [[nodiscard]] Index last() const { return last_; }
@@ -35,9 +37,11 @@ class JobLog {
   [[nodiscard]] std::optional<End> end();
 
  private:
+  JobLog() = default;
   void read_beside(const Daemon& daemon);
   [[nodiscard]] bool fetch_rest(const Daemon& daemon);
   void read_alone(const std::filesystem::path& dir);
+  void note_damage();
   void lack(std::string why);
   // Of those in `dir`, if it has more than `log_`. Gives the first failure to open one.
   [[nodiscard]] std::optional<Error> take_longest_log(const std::filesystem::path& dir);

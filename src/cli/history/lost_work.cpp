@@ -35,6 +35,12 @@ void WorkLedger::advance(Duration time, const Change& change, const View& view) 
   }
 }
 
+void WorkLedger::stand_still(Duration from, Duration to) {
+  for (auto& [name, set] : sets_) {
+    if (set.working_since && *set.working_since <= from) *set.working_since += to - from;
+  }
+}
+
 std::optional<LostWork> WorkLedger::interrupt(Duration time, const std::string& set) {
   const auto found = sets_.find(set);
   if (found == sets_.end()) return std::nullopt;

@@ -11,13 +11,15 @@ namespace pset::cli {
 
 struct LostWork {
   int64_t checkpoint = 0;  // the last that was committed
-  Duration time{};         // from then, or from the last restart if that is later, to the verdict
+  Duration time{};         // from then, or from the last restart if that is later, to the fault
 };
 
 class WorkLedger {
  public:
   // Call it for every change that commits a value or holds a meeting.
   void advance(Duration time, const Change& change, const View& view);
+  // No set is known to have worked between these two times.
+  void stand_still(Duration from, Duration to);
   // The set has lost a member. It does no more work until it, or a union of it, has met again.
   [[nodiscard]] std::optional<LostWork> interrupt(Duration time, const std::string& set);
   // The set's checkpoint in memory is lost. Returns the work that only such checkpoints held.

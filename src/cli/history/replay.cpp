@@ -304,6 +304,7 @@ std::vector<Event> Replay::apply_to_roster(const Entry& entry) {
   note(retired, " retired", kOperator);
   note(entry.roster->expired, " retired after a long silence, and may join again", kCoordinator);
   note(restarted, " admitted after a new start", kCoordinator);
+  if (!restarted.empty()) events.back().is_restart = true;
   note(entry.roster->absent, " marked absent", kCoordinator);
   note(entry.roster->returned, " no longer absent", kCoordinator);
   return events;

@@ -48,6 +48,7 @@ struct Event {
   Bitmap nodes;                   // that it is about
   std::optional<NodeId> origin;   // where it was asked for
   std::optional<WorldEnd> world;  // with kWorld
+  bool is_restart = false;        // with kRoster: the daemons of `nodes` have started again
 };
 
 class Replay {

@@ -105,7 +105,8 @@ def test_a_launcher_has_as_many_slots_as_its_cpus_serve(make_cluster):
 def test_a_node_in_a_network_namespace_binds_only_on_request(tmp_path, flags, cpus):
     private = "unshare --map-root-user --net --pid --mount-proc --kill-child sh -ec".split()
     cable = "ip link add eth0 up type veth peer far"
-    settings = os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}:/usr/sbin", "PSET_JOB": "test"}
+    settings = os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}:/usr/sbin",
+                             "PSET_JOB": "test+0000000000000001"}
     if subprocess.run([*private, cable], env=settings).returncode != 0:
         pytest.skip("it takes a namespace with a veth")
     (tmp_path / "layout.toml").write_text(layout_of(2))
