@@ -13,10 +13,6 @@ constexpr Duration kRosterInterval = std::chrono::seconds(5);
 // Before each round of deposits. The others' answers, or a new world, often make it needless.
 constexpr Duration kDepositPause = std::chrono::milliseconds(300);
 
-bool is_refusal(const Error& error) {
-  return error.message.ends_with(std::make_error_code(std::errc::connection_refused).message());
-}
-
 }  // namespace
 
 void Handover::note_roster(Time now, bool at_once) {

@@ -64,6 +64,10 @@ Descriptor accept_from(const Descriptor& listener) {
   return Descriptor(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
+bool is_refusal(const Error& error) {
+  return error.message.ends_with(std::make_error_code(std::errc::connection_refused).message());
+}
+
 Link::Link(const Identity& self, Descriptor socket, int stop, Handshake handshake)
     : socket_(std::move(socket)),
       stop_(stop),

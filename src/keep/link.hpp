@@ -20,6 +20,8 @@ struct Listener {
 [[nodiscard]] Result<Listener> listen_on(uint32_t ip);
 // It does not block, and nor does its result. If that is empty, errno says why.
 [[nodiscard]] Descriptor accept_from(const Descriptor& listener);
+// Whether a failure to dial shows that nothing listens at that address any more.
+[[nodiscard]] bool is_refusal(const Error& error);
 
 class Link {
  public:

@@ -64,11 +64,21 @@ std::optional<Checksum> Machine::checksum_of(const Part& part) const {
   return held == holdings_.end() ? std::nullopt : held->second;
 }
 
+std::optional<int64_t> Machine::unsettled(uint32_t rank) const {
+  const std::optional<Transfer>& open = ranks_.at(rank).open;
+  return open && open->id != committed_ ? std::optional(open->id.number) : std::nullopt;
+}
+
 std::optional<int64_t> Machine::unsettled() const {
-  for (const auto& [rank, state] : ranks_) {
-    if (state.open && state.open->id != committed_) return state.open->id.number;
-  }
-  return std::nullopt;
+  std::optional<int64_t> lowest = INT64_MAX;
+  for (const uint32_t rank : world_.ranks) lowest = std::min(lowest, unsettled(rank));
+  return lowest;
+}
+
+std::vector<Address> Machine::neighbours() const {
+  std::vector<Address> nodes = placement_.children;
+  if (placement_.parent) nodes.push_back(*placement_.parent);
+  return nodes;
 }
 
 template <class Doomed>

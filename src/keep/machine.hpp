@@ -70,8 +70,12 @@ class Machine {
 
   [[nodiscard]] const World& world() const { return world_; }
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
-  // The number of a checkpoint that a rank of ours has sealed, and that is not yet settled.
+  // The number of a checkpoint that this rank has sealed, and that is not yet settled.
+  [[nodiscard]] std::optional<int64_t> unsettled(uint32_t rank) const;
+  // The lowest such number, if every rank of ours has one. Otherwise a commit needs another seal.
   [[nodiscard]] std::optional<int64_t> unsettled() const;
+  // The nodes that this one settles checkpoints with: its parent and its children.
+  [[nodiscard]] std::vector<Address> neighbours() const;
   [[nodiscard]] std::optional<Checksum> checksum_of(const Part& part) const;
 
  private:

@@ -104,11 +104,6 @@ std::map<std::string, std::string> Runner::variables_for(uint32_t rank) const {
   return variables;
 }
 
-std::optional<int64_t> Runner::unsettled() {
-  const std::lock_guard lock(mutex_);
-  return stopped_ ? std::nullopt : machine_.unsettled();
-}
-
 // ---- Under the lock ----
 
 void Runner::step(const std::function<void()>& events) {
@@ -307,7 +302,7 @@ void Runner::recall() {
   } while (threads_.pause());
 }
 
-// A refusal means that the world is over, so the runner is about to be stopped.
+// A refusal means that the job has ended, or else that the runner is about to be stopped.
 void Runner::record(const MemoryCheckpoint& checkpoint) {
   // Nothing depends on the note of a dropped checkpoint, so that is tried once.
   while (!admin::call(settings_.dir, admin::Submit{checkpoint}, kCallLimit) &&
@@ -317,6 +312,9 @@ void Runner::record(const MemoryCheckpoint& checkpoint) {
     const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
     const std::optional<MemoryCheckpoint> last = status ? status->in_memory : std::nullopt;
     if (last && last->id == checkpoint.id && last->fate == checkpoint.fate) break;
+    // The log takes nothing once the job has its status. But no world follows, so our word is
+    // enough.
+    if (status && (status->ended || status->ending) && status->world.set == set_) break;
   }
   step([&] { machine_.recorded(); });
 }

@@ -43,6 +43,9 @@ class Runner {
   [[nodiscard]] bool is_ready() const { return ready_; }
   [[nodiscard]] std::map<std::string, std::string> variables_for(uint32_t rank) const;
   [[nodiscard]] std::optional<int64_t> unsettled();
+  [[nodiscard]] bool awaits_commit(uint32_t rank);
+  [[nodiscard]] bool is_settling();
+  [[nodiscard]] std::vector<std::string> farewell();
 
  private:
   // A rank that waits in pset_keep().
@@ -88,6 +91,7 @@ class Runner {
   void serve_rank(Descriptor socket);
   [[nodiscard]] Result<> make_homes(std::optional<CheckpointId> last) const;
   void watch_homes() const;
+  void watch_neighbour(Address peer);
   [[nodiscard]] Result<Link> call(Address peer, const Request& request) const;
   [[nodiscard]] Result<Checksum> get(const Fetch& fetch);
   [[nodiscard]] Result<Checksum> put(const Copy& copy, std::optional<Checksum> known) const;
@@ -115,6 +119,8 @@ class Runner {
   std::map<std::filesystem::path, std::shared_future<void>> moves_;  // until it is discarded
   std::map<CheckpointId, Index> sealed_at_;  // by rank 0, until it is recorded
   bool told_of_roles_ = false;
+  bool watches_neighbours_ = false;
+  std::atomic<bool> has_neighbour_left_ = false;
   News news_;
   Threads threads_;
 };

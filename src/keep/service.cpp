@@ -107,6 +107,20 @@ std::optional<int64_t> Service::unsettled() const {
   return runners_.empty() ? std::nullopt : runners_.back()->unsettled();
 }
 
+bool Service::awaits_commit(uint32_t rank) const {
+  return !runners_.empty() && runners_.back()->awaits_commit(rank);
+}
+
+bool Service::is_settling() {
+  if (!runners_.empty() && runners_.back()->is_settling()) return true;
+  if (server_) server_->note_leaving();
+  return false;
+}
+
+std::vector<std::string> Service::farewell() {
+  return runners_.empty() ? std::vector<std::string>() : runners_.back()->farewell();
+}
+
 bool Service::holds_last_copy() {
   if (server_) server_->note_leaving();
   if (runners_.empty() && store_->holdings().empty()) return false;

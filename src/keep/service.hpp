@@ -65,6 +65,13 @@ class Service {
 
   // As Machine::unsettled(), until end().
   [[nodiscard]] std::optional<int64_t> unsettled() const;
+  // Whether that rank's last seal is not yet settled, until end().
+  [[nodiscard]] bool awaits_commit(uint32_t rank) const;
+  // For a launcher whose job has ended, and whose ranks are gone: whether it must stay for the
+  // commit of their last seal. Call it again and again.
+  [[nodiscard]] bool is_settling();
+  // Lines for the user on what goes with the job. Only rank 0's launcher has any.
+  [[nodiscard]] std::vector<std::string> farewell();
   // For a launcher that is leaving: as Handover::is_awaited().
   [[nodiscard]] bool holds_last_copy();
 

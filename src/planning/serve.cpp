@@ -84,6 +84,7 @@ class Server {
     return directory_.job_status().is_pending() &&
            (end ? end->status != 0 && !end->by_program && !end->only_at
                 : std::holds_alternative<Supervision>(request.action) ||
+                      std::holds_alternative<MemoryCheckpoint>(request.action) ||
                       std::holds_alternative<Hold>(request.action));
   }
 

@@ -82,6 +82,7 @@ class Launcher {
       const bool held = is_held();
       membership_->note_hold(held);
       membership_->show_life();
+      end_job_when_settled();
       membership_->serve(current_time());
       crew_.serve(current_time());
       leavers_.serve(current_time());
@@ -120,7 +121,7 @@ class Launcher {
   // A seal can be committed only while we are in the world, and a spare fetches only once we
   // aren't.
   void leave(Quit quit) {
-    Keeper* keeper = quit.job_over ? nullptr : crew_.keeper();
+    Keeper* keeper = crew_.keeper();
     bool is_interrupted = false;
     const auto stay_while = [&](auto holds) {
       const Time deadline = current_time() + plan_.policy.grace;
@@ -137,13 +138,32 @@ class Launcher {
     if (quit.orderly) {
       joint_exit_.note_ranks_gone();
       stay_while([&] {
-        return (keeper && keeper->unsettled() && supervision_.notice().world.current) ||
-               (!quit.job_over && may_others_be_saving());
+        return !quit.job_over &&
+               ((keeper && keeper->unsettled() && supervision_.notice().world.current) ||
+                may_others_be_saving());
       });
       membership_->leave();
     }
-    if (keeper) membership_.reset();
-    stay_while([&] { return keeper && keeper->holds_last_copy(); });
+    if (!keeper) return;
+    if (quit.job_over) {
+      stay_while([&] { return keeper->is_settling(); });
+      return keeper->say_farewell();
+    }
+    membership_.reset();
+    stay_while([&] { return keeper->holds_last_copy(); });
+  }
+
+  // The end would close the log to the last seal's commit. A launcher that has nothing to settle
+  // ends the job for all: either it has seen the commit, or one of its ranks has not sealed.
+  void end_job_when_settled() {
+    if (!due_end_) return;
+    Keeper* keeper = crew_.keeper();
+    if (keeper && keeper->unsettled() && !is_over(last_world().set)) {
+      if (current_time() < due_end_->second) return;
+      keeper->end();
+    }
+    membership_->end_job(due_end_->first);
+    due_end_.reset();
   }
 
   // The log knows nothing of their failure while we keep their places.
@@ -333,7 +353,9 @@ class Launcher {
                      were_ranks_cut_short_ = true;  // whatever they exit with
                      membership_->linger();
                    },
-                   [&](const EndJob& job) { membership_->end_job(job.end); },
+                   [&](const EndJob& job) {
+                     due_end_ = {job.end, current_time() + plan_.policy.grace};
+                   },
                    [&](const Say& say) { output_.say(say.text); },
                    [&](Quit quit) { quit_ = quit; },
                },
@@ -404,6 +426,7 @@ class Launcher {
   bool were_ranks_cut_short_ = false;  // in the last world
   std::unique_ptr<Membership> membership_;
   std::optional<int> ended_with_;
+  std::optional<std::pair<End, Time>> due_end_;  // to go to the log, by that time at the latest
   std::optional<Quit> quit_;
   bool has_finished_ = false;  // its ranks have, and their output may be on its way
   bool suspending_ = false;    // once the machine has stopped the ranks

@@ -59,6 +59,10 @@ std::optional<std::string> Keeper::serve(Time now) {
   return std::nullopt;
 }
 
+void Keeper::say_farewell() {
+  for (const std::string& line : service_.farewell()) output_.say(line);
+}
+
 void Keeper::serve_fence() {
   const Result<std::optional<fence::Gathered>> taken = fence_->take();
   if (!taken) {

@@ -185,7 +185,12 @@ void Crew::serve(Time now) {
   if (to_gather) present_->wire_up.gather(*to_gather);
   Ranks& ranks = present_->ranks;
   WireUp& wire_up = present_->wire_up;
-  for (const Ranks::Ended& ended : ranks.collect(now)) report(ended, now);
+  for (const Ranks::Ended& ended : ranks.collect(now)) present_->exits.push_back(ended);
+  std::erase_if(present_->exits, [&](const Ranks::Ended& ended) {
+    if (awaits_commit(ended, now)) return false;
+    report(ended, now);
+    return true;
+  });
   count_delay(now);
   if (const auto why = ranks.take_trouble()) events_.emplace_back(Unfit{*why});
   if (const auto why = present_->input ? present_->input->take_failure() : std::nullopt) {
@@ -200,7 +205,7 @@ void Crew::serve(Time now) {
          ++next) {
       start_next_rank(now);
     }
-  } else if (ranks.clear()) {
+  } else if (present_->exits.empty() && ranks.clear()) {
     wire_up.release_aborts(now, true);
     last_fence_ = wire_up.take_fence();
     std::erase_if(owed_, [&](const SlotWarning& owed) {
@@ -219,6 +224,14 @@ void Crew::serve(Time now) {
     return;
   }
   if (ranks.size() > 0 && now >= next_look()) look(now);
+}
+
+// A rank that seals and then exits with a status, such as 75 for a requeue, would otherwise end its
+// world before the commit. A crash does not wait, since the other ranks may never get to that seal.
+bool Crew::awaits_commit(const Ranks::Ended& ended, Time now) const {
+  return keep_ && !plan_.in_place && ended.verdict.kind == Ending::Kind::kExited &&
+         now < ended.verdict.time + plan_.policy.grace &&
+         keep_->awaits_commit(present_->world.local[ended.position].rank);
 }
 
 void Crew::report(const Ranks::Ended& ended, Time now) {

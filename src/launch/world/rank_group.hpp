@@ -83,6 +83,7 @@ class Crew {
     ExecWatch execs;
     Time kill_all_at = kNever;
     std::map<size_t, std::string> spared;
+    std::vector<Ranks::Ended> exits;  // that are not yet reported
   };
 
   [[nodiscard]] Result<Kit> make_kit();
@@ -94,6 +95,7 @@ class Crew {
                                      const std::filesystem::path& folder);
   [[nodiscard]] Result<std::unique_ptr<Input>> open_input(const World& world) const;
   [[nodiscard]] Ranks make_ranks(Kit& kit, const World& world);
+  [[nodiscard]] bool awaits_commit(const Ranks::Ended& ended, Time now) const;
   void report(const Ranks::Ended& ended, Time now);
   void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);

@@ -71,6 +71,15 @@ def test_a_new_handle_goes_on_from_what_the_closed_one_had_committed(job):
     assert job.await_exit() == 0
 
 
+def test_the_last_seal_before_pset_end_is_settled(job):
+    job.start([BIN / "mpi-kept", 1 << 19, 0], 6, mpi_job.SMALL_LAYOUT, flags=KEEP)
+    await_commit(job)
+    (job.folder / "stop").touch()
+    assert job.await_exit() == 0
+    last = max(int(line["step"]) for line in job.find(r"sealed (?P<step>\d+) in .*: ok"))
+    assert job.find(f"checkpoint {last} is only in memory")
+
+
 def test_a_commit_in_memory_lets_a_planned_drain_go_ahead(job):
     start_model(job, 8)
     job.pset("drain", "0", "--after-checkpoint").check_returncode()

@@ -1,0 +1,61 @@
+// What a Runner does for the last seal of its world, which no later seal waits for.
+#include "keep/runner.hpp"
+
+namespace pset::keep {
+
+std::optional<int64_t> Runner::unsettled() {
+  const std::lock_guard lock(mutex_);
+  return stopped_ ? std::nullopt : machine_.unsettled();
+}
+
+bool Runner::awaits_commit(uint32_t rank) {
+  const std::lock_guard lock(mutex_);
+  return !stopped_ && machine_.unsettled(rank).has_value();
+}
+
+bool Runner::is_settling() {
+  const std::lock_guard lock(mutex_);
+  if (stopped_ || !machine_.unsettled() || has_neighbour_left_) return false;
+  if (!std::exchange(watches_neighbours_, true)) {
+    for (const Address peer : machine_.neighbours())
+      threads_.spawn([=, this] { watch_neighbour(peer); });
+  }
+  return true;
+}
+
+// A commit needs every node's report. So a neighbour that leaves has either seen the commit, or has
+// a rank that will never seal. In both cases we are of no further use, and our other neighbours
+// then find the same.
+void Runner::watch_neighbour(Address peer) {
+  while (threads_.pause()) {
+    const Result<Held> held = ask(settings_.identity, peer, {}, threads_.stop_descriptor());
+    if (held ? !held->leaving : !is_refusal(held.error())) continue;
+    if (held) store_.note_committed(held->committed);
+    has_neighbour_left_ = true;
+    return;
+  }
+}
+
+std::vector<std::string> Runner::farewell() {
+  if (!cast_.at_start.contains(0)) return {};
+  // A launcher that the world has left behind has nothing of the log's last checkpoint.
+  const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
+  if (status && status->in_memory) store_.note_committed(status->in_memory->id);
+  const CheckpointId committed = store_.committed();
+  std::vector<std::string> lines;
+  const std::lock_guard lock(mutex_);
+  if (const std::optional<int64_t> number = machine_.unsettled(0);
+      number && CheckpointId{set_.version, *number} > committed) {
+    lines.push_back(fmt::format(
+        "checkpoint {} was not committed, since the job ended before every rank's files were "
+        "sealed and copied",
+        *number));
+  }
+  if (store_.holdings().contains({committed, 0})) {
+    lines.push_back(fmt::format("checkpoint {} is only in memory, and is given up with the job",
+                                committed.number));
+  }
+  return lines;
+}
+
+}  // namespace pset::keep
