@@ -364,6 +364,7 @@ def test_a_sleeper_learns_its_meeting_held_if_its_waiting_daemon_is_stopped(make
 def test_wait_that_starts_beside_a_frozen_daemon_hears_an_early_end(make_cluster):
     job = Job(make_cluster(), [1, 2, 3], PSET_JOB="tide").begin()
     job.daemons[3].send_signal(signal.SIGSTOP)
-    waiter = job.start_pset(3, "wait", "--patience=5s", "--id", job.id)
+    waiter = job.start_pset(3, "wait", "--patience=5s")
+    time.sleep(4)  # Without an id it must see the job at work, which takes its calls about 1 s.
     eventually(lambda: job.pset(1, "end", "--status=7").returncode == 0 or job.status(1)["ended"])
     assert waiter.wait(PATIENCE_S) == 7, waiter.stderr.read()
