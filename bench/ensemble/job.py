@@ -21,6 +21,7 @@ ROOT = Path(__file__).resolve().parents[2]
  FLOOD_MEETINGS, WRONG, FINISHED, COMMITS, MEETINGS, SAMPLES) = range(16)
 HEADER, ROW, REBUILT, REBUILT_AT, MOST_SAMPLES = 16, 4, 0, 1, 1 << 20
 MEETING_SAMPLE, COMMIT_SAMPLE = 0, 1
+HEARD_AT, LEFT_AT, MARKS, MOST_RANKS = 0, 1, 2, 1 << 20
 SPARE_MANNERS = ("any", "each", "wait")
 SPARE_NODES = 2
 WARM_UPS = 2
@@ -42,8 +43,9 @@ class Job:
         self.victims: list[tuple[int, int]] = []  # the set and the process id of each
         self.sizes: list[int] = []
         self.targets = range(0, options.sets, TARGET_STRIDE)
+        self.struck = 0  # when the last victim was killed, in ns
         self.random = random.Random(1)
-        size = 8 * (HEADER + ROW * options.sets + 2 * MOST_SAMPLES)
+        size = 8 * (HEADER + ROW * options.sets + 2 * MOST_SAMPLES + MARKS * MOST_RANKS)
         with (self.work / "board").open("w+b") as file:
             file.truncate(size)
             self.board = memoryview(mmap.mmap(file.fileno(), size)).cast("q")
@@ -157,14 +159,19 @@ class Job:
     def row(self, number: int, word: int) -> int:
         return self.board[HEADER + ROW * number + word]
 
+    def mark(self, node: int, word: int) -> int:
+        """Returns when the node's first process last reached a phase of a repair, in ns."""
+        first = HEADER + ROW * self.options.sets + 2 * MOST_SAMPLES
+        return int(self.board[first + MARKS * node * self.options.ranks + word])
+
     def crash(self) -> float:
         """Kills the next victim, and returns the ms until its set's last member has rebuilt."""
         number, pid = self.victims.pop(0)
         goal = self.row(number, REBUILT) + self.sizes[number]
-        struck = time.monotonic_ns()
+        self.struck = time.monotonic_ns()
         os.kill(pid, signal.SIGKILL)
         self.until(lambda: self.row(number, REBUILT) >= goal, "a repair")
-        return (self.row(number, REBUILT_AT) - struck) / 1e6
+        return (self.row(number, REBUILT_AT) - self.struck) / 1e6
 
     def crashes(self, began: float) -> list[float]:
         times: list[float] = []
