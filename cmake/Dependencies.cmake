@@ -12,6 +12,7 @@ find_package(tomlplusplus REQUIRED)
 pkg_search_module(uv_static REQUIRED IMPORTED_TARGET libuv-static libuv)
 find_library(SODIUM_ARCHIVE NAMES libsodium.a sodium REQUIRED)
 find_path(PROTOZERO_INCLUDE_DIR protozero/pbf_reader.hpp REQUIRED)
+find_path(OPENSSL_INCLUDE_DIR openssl/evp.h REQUIRED)  # libcrypto is loaded at run time
 find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)
 pkg_check_modules(hwloc REQUIRED IMPORTED_TARGET hwloc>=2.1)
 if(PSET_PMIX)

@@ -76,6 +76,7 @@ launcher for MPI programs, and the library for C, C++, Fortran and Python.")
   set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
   set(CPACK_DEBIAN_PACKAGE_SECTION science)
   set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+  set(CPACK_DEBIAN_PACKAGE_DEPENDS libssl3)  # --keep loads it at run time
   set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
   set(CPACK_DEBIAN_PACKAGE_SUGGESTS "gfortran, pkg-config, python3 (>= 3.10)")
   include(CPack)

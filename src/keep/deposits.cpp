@@ -1,8 +1,7 @@
 #include "keep/deposits.hpp"
 
-#include <sys/sysinfo.h>
-
 #include "keep/folder.hpp"
+#include "keep/room.hpp"
 
 namespace pset::keep {
 namespace {
@@ -11,25 +10,9 @@ namespace fs = std::filesystem;
 
 // What a running world may keep for each slot: two ranks' parts of two checkpoints.
 constexpr uint64_t kPartsPerSlot = 4;
-
-uint64_t bytes_in(const fs::path& folder) {
-  uint64_t bytes = 0;
-  std::error_code error;
-  for (fs::recursive_directory_iterator at(folder, error), end; at != end; at.increment(error)) {
-    const uint64_t size = at->file_size(error);
-    if (!error) bytes += size;
-  }
-  return bytes;
-}
-
-// Between worlds, a part of the memory that is free is better spent on the only copy of some files.
-uint64_t spare_bytes_in(const fs::path& root) {
-  struct sysinfo memory {};
-  std::error_code unknown;
-  const uint64_t room = fs::space(root, unknown).available;
-  if (unknown || sysinfo(&memory) != 0) return 0;
-  return std::min<uint64_t>(room, uint64_t{memory.freeram} * memory.mem_unit) / 4;
-}
+// Between worlds the ranks' memory is free, and a quarter of what is free is better spent on the
+// only copies of some files.
+constexpr uint64_t kShareOfRoom = 4;
 
 }  // namespace
 
@@ -69,9 +52,11 @@ void Deposits::serve(Link& link, const Deposit& offered) {
                       make_room_for(offered);
   if (!link.send(encode(Demand{held, wanted})) || !wanted) return;
   const fs::path draft = store_.new_draft();
-  const Result<> taken = receive_folder(link, draft).and_then([&](Checksum checksum) {
-    return install(draft, offered, {checksum, offered.roles, {link.peer()}});
-  });
+  const Result<> taken =
+      receive_folder(link, draft, {part, store_.streams()}).and_then([&](Taken files) {
+        return install(draft, offered,
+                       {files.checksum, offered.roles, {link.peer()}, files.footprint});
+      });
   remove_folder(draft);
   std::ignore = link.send(encode(Receipt{taken ? "" : taken.error().message}));
 }
@@ -83,10 +68,10 @@ bool Deposits::make_room_for(const Deposit& offered) {
   uint64_t bytes = limit_bytes_;
   for (const auto& [part, checksum] : store_.holdings()) {
     if (part.id < offered.committed && !discard(part, offered)) return false;
-    if (part.id == id) bytes += bytes_in(store_.path_of(part));
+    if (part.id == id) bytes += store_.find(part).footprint;
   }
-  return id >= store_.committed() &&
-         bytes <= std::max(kPartsPerSlot * slots_ * limit_bytes_, spare_bytes_in(store_.root()));
+  return id >= store_.committed() && bytes <= std::max(kPartsPerSlot * slots_ * limit_bytes_,
+                                                       room_in(store_.root()) / kShareOfRoom);
 }
 
 // False if a world has the store.

@@ -8,8 +8,6 @@
 
 namespace pset::keep {
 
-constexpr size_t kStreams = 4;  // of a node's copies or fetches at one time
-
 // It grows with each failure.
 [[nodiscard]] constexpr Duration retry_pause(uint32_t failures, Duration longest) {
   return std::min<Duration>(failures * std::chrono::milliseconds(200), longest);

@@ -4,8 +4,9 @@
 
 namespace pset::keep {
 
-Fetcher::Fetcher(CheckpointId id, const std::vector<uint32_t>& lacking, Placement& placement)
-    : id_(id), placement_(placement) {
+Fetcher::Fetcher(CheckpointId id, const std::vector<uint32_t>& lacking, Placement& placement,
+                 uint32_t streams)
+    : id_(id), placement_(placement), streams_(streams) {
   for (const uint32_t rank : lacking) needs_[rank];
 }
 
@@ -76,7 +77,7 @@ void Fetcher::flush(Duration now, std::vector<Effect>& effects) {
   size_t running =
       std::ranges::count_if(needs_, [](const auto& one) { return one.second.from.has_value(); });
   for (auto& [rank, need] : needs_) {
-    if (need.from || now < need.due || running >= kStreams) continue;
+    if (need.from || now < need.due || running >= streams_) continue;
     const std::vector<Address> holders = holders_of(rank);
     if (holders.empty()) continue;
     ++running;

@@ -8,6 +8,7 @@
 
 #include "keep/effects.hpp"
 #include "keep/placement.hpp"
+#include "keep/streams.hpp"
 
 namespace pset::keep {
 
@@ -21,7 +22,8 @@ class Fetcher {
   static constexpr size_t kMostQuestions = 64;  // at one time
 
   // It takes out of `placement.holders` those that turn out to have no sound copy.
-  Fetcher(CheckpointId id, const std::vector<uint32_t>& lacking, Placement& placement);
+  Fetcher(CheckpointId id, const std::vector<uint32_t>& lacking, Placement& placement,
+          uint32_t streams);
 
   void surveyed(const std::vector<Peer>& peers);
   void answered(Address peer, const Result<Runs>& held);
@@ -53,6 +55,7 @@ class Fetcher {
 
   CheckpointId id_;
   Placement& placement_;
+  uint32_t streams_;
   std::map<uint32_t, Need> needs_;
   std::optional<std::map<Address, Outsider>> outsiders_;  // from the first survey on
   std::set<Address> questions_;                           // that are under way

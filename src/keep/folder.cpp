@@ -23,29 +23,6 @@ tl::unexpected<Error> cannot_read(const fs::path& path, int reason = errno) {
               std::generic_category().message(reason));
 }
 
-Result<Listing> list(const fs::path& folder) {
-  Listing listing;
-  std::error_code error;
-  for (fs::recursive_directory_iterator next(folder, error), end; !error && next != end;
-       next.increment(error)) {
-    const fs::path& path = next->path();
-    struct stat facts {};
-    if (lstat(path.c_str(), &facts) != 0) return cannot_read(path);
-    if (!S_ISREG(facts.st_mode) && !S_ISDIR(facts.st_mode)) {
-      return fail(PSET_BAD_ARGUMENT, "{} is neither a file nor a folder", path.string());
-    }
-    if (listing.entries.size() == kMaxEntries) {
-      return fail(PSET_BAD_ARGUMENT, "{} holds more than {} files", folder.string(), kMaxEntries);
-    }
-    listing.entries.push_back({path.lexically_relative(folder), facts.st_mode,
-                               S_ISREG(facts.st_mode) ? static_cast<uint64_t>(facts.st_size) : 0,
-                               facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec, facts.st_ino});
-  }
-  if (error) return cannot_read(folder, error.value());
-  std::ranges::sort(listing.entries, {}, &Listing::Entry::path);
-  return listing;
-}
-
 // A read lease is granted only while nobody has the file open or mapped for writing.
 Result<> check_closed(const fs::path& path, nlink_t names) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
@@ -59,27 +36,44 @@ Result<> check_closed(const fs::path& path, nlink_t names) {
   return fail(PSET_BAD_ARGUMENT, "{} is still open for writing; close it first", path.string());
 }
 
-// Filling /dev/shm to the brim could kill ranks, whose MPI library maps files there.
-Result<> check_room(const fs::path& folder, uint64_t bytes) {
-  std::error_code unknown;  // which gives the largest size
-  const uint64_t free = fs::space(folder, unknown).available;
-  if (bytes <= free) return {};
-  return fail(PSET_SYSTEM_ERROR, "its memory is full: /dev/shm has {} bytes free, and needs {}",
-              free, bytes);
+uint64_t units_in(uint64_t bytes, uint64_t unit) { return (bytes + unit - 1) / unit; }
+
+Descriptor open_to_write(const fs::path& path) {
+  return Descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
 }
 
-Result<Descriptor> create(const fs::path& path, uint32_t mode) {
-  if (S_ISDIR(mode)) return make_folder(path).map([] { return Descriptor(); });
-  Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file || fchmod(file.get(), mode & ALLPERMS) != 0) return fail_errno("make " + path.string());
-  return file;
-}
-
-Result<> write_piece(const Descriptor& file, std::string_view piece) {
+Result<> write_piece(const Descriptor& file, std::string_view piece, uint64_t offset) {
   while (!piece.empty()) {
-    const ssize_t count = write(file.get(), piece.data(), piece.size());
+    const ssize_t count =
+        pwrite(file.get(), piece.data(), piece.size(), static_cast<off_t>(offset));
     if (count < 0) return fail_errno("write in /dev/shm");
     piece.remove_prefix(count);
+    offset += count;
+  }
+  return {};
+}
+
+struct Piece {
+  const Listing::Entry& file;
+  uint64_t number = 0;
+  uint64_t offset = 0;
+  size_t size = 0;
+  bool needs_opening = false;  // it is the span's first of that file
+};
+
+// It stops at the first failure.
+template <class Visit>
+Result<> for_each_piece(const Listing& listing, Span span, Visit visit) {
+  uint64_t end = 0;
+  for (const Listing::Entry& file : listing.entries) {
+    const uint64_t first = std::exchange(end, end + units_in(file.size, kPieceBytes));
+    const uint64_t start = std::max(first, span.first);
+    for (uint64_t number = start; number < std::min(end, span.end); ++number) {
+      const uint64_t offset = (number - first) * kPieceBytes;
+      const size_t size = std::min<uint64_t>(file.size - offset, kPieceBytes);
+      if (Result<> done = visit(Piece{file, number, offset, size, number == start}); !done)
+        return done;
+    }
   }
   return {};
 }
@@ -112,12 +106,6 @@ Result<> rebuild(const Listing& listing, const fs::path& from, const fs::path& t
   return done;
 }
 
-// Without the times, or a program that touched a file in `last` would have damaged that copy.
-uint64_t checksum_of(Listing listing) {
-  for (Listing::Entry& entry : listing.entries) entry.seconds = entry.nanoseconds = 0;
-  return hash_bytes(encode(listing));
-}
-
 }  // namespace
 
 bool Listing::Entry::valid() const {
@@ -131,12 +119,56 @@ uint64_t Listing::bytes() const {
   return total;
 }
 
+uint64_t Listing::footprint() const {
+  constexpr uint64_t kRecordBytes = 1 << 10;
+  const auto page = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  uint64_t total = 0;
+  for (const Entry& entry : entries) total += units_in(entry.size, page) * page + kRecordBytes;
+  return total;
+}
+
+uint64_t Listing::pieces() const {
+  uint64_t total = 0;
+  for (const Entry& entry : entries) total += units_in(entry.size, kPieceBytes);
+  return total;
+}
+
+// Without the times, or a program that touched a file in `last` would have damaged that copy.
+uint64_t Listing::checksum() const {
+  Listing timeless = *this;
+  for (Entry& entry : timeless.entries) entry.seconds = entry.nanoseconds = 0;
+  return hash_bytes(encode(timeless));
+}
+
+Result<Listing> list_folder(const fs::path& folder) {
+  Listing listing;
+  std::error_code error;
+  for (fs::recursive_directory_iterator next(folder, error), end; !error && next != end;
+       next.increment(error)) {
+    const fs::path& path = next->path();
+    struct stat facts {};
+    if (lstat(path.c_str(), &facts) != 0) return cannot_read(path);
+    if (!S_ISREG(facts.st_mode) && !S_ISDIR(facts.st_mode)) {
+      return fail(PSET_BAD_ARGUMENT, "{} is neither a file nor a folder", path.string());
+    }
+    if (listing.entries.size() == kMaxEntries) {
+      return fail(PSET_BAD_ARGUMENT, "{} holds more than {} files", folder.string(), kMaxEntries);
+    }
+    listing.entries.push_back({path.lexically_relative(folder), facts.st_mode,
+                               S_ISREG(facts.st_mode) ? static_cast<uint64_t>(facts.st_size) : 0,
+                               facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec, facts.st_ino});
+  }
+  if (error) return cannot_read(folder, error.value());
+  std::ranges::sort(listing.entries, {}, &Listing::Entry::path);
+  return listing;
+}
+
 Result<Listing> list_finished(const fs::path& folder, uint64_t limit_bytes,
                               const fs::path& lender) {
   std::set<uint64_t> lent;
-  for (const Listing::Entry& entry : list(lender).value_or(Listing()).entries)
+  for (const Listing::Entry& entry : list_folder(lender).value_or(Listing()).entries)
     lent.insert(entry.inode);
-  return list(folder).and_then([&](Listing listing) -> Result<Listing> {
+  return list_folder(folder).and_then([&](Listing listing) -> Result<Listing> {
     if (listing.bytes() > limit_bytes) {
       return fail(PSET_BAD_ARGUMENT, "{} holds {} bytes, and --keep allows {}", folder.string(),
                   listing.bytes(), limit_bytes);
@@ -171,56 +203,87 @@ Result<> move_files(const Listing& listing, const fs::path& from, const fs::path
 }
 
 Result<> link_files(const fs::path& from, const fs::path& to) {
-  return list(from).and_then(
+  return list_folder(from).and_then(
       [&](const Listing& listing) { return rebuild(listing, from, to, ::link, "link "); });
 }
 
-Result<uint64_t> read_folder(const fs::path& folder, const Sink& sink) {
-  const Result<Listing> listing = list(folder);
-  if (!listing) return tl::unexpected(listing.error());
-  std::string piece = encode(*listing);
-  uint64_t checksum = checksum_of(*listing);
-  Result<> done = sink(piece);
-  for (const Listing::Entry& entry : listing->entries) {
-    if (entry.size == 0) continue;
-    const fs::path path = folder / entry.path;
-    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file) return cannot_read(path);
-    for (uint64_t left = entry.size; done && left > 0; left -= piece.size()) {
-      piece.resize(std::min<uint64_t>(left, kPieceBytes));
-      if (read(file.get(), piece.data(), piece.size()) != std::ssize(piece)) {
-        return fail(PSET_BAD_ARGUMENT, "{} has changed since it was sealed", path.string());
-      }
-      checksum = hash_bytes(piece, checksum);
-      done = sink(piece);
+Result<uint64_t> read_span(const fs::path& folder, const Listing& listing, Span span,
+                           const Sink& sink) {
+  Descriptor file;
+  std::string bytes;
+  uint64_t sum = 0;
+  const auto read_piece = [&](const Piece& piece) -> Result<> {
+    if (piece.needs_opening) {
+      const fs::path path = folder / piece.file.path;
+      file = Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+      if (!file) return cannot_read(path);
     }
-  }
-  return done.map([&] { return checksum; });
+    bytes.resize(piece.size);
+    if (pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(piece.offset)) !=
+        std::ssize(bytes)) {
+      return fail(PSET_BAD_ARGUMENT, "{} has changed since it was sealed",
+                  (folder / piece.file.path).string());
+    }
+    sum += hash_bytes(bytes, piece.number + 1);
+    return sink(bytes);
+  };
+  return for_each_piece(listing, span, read_piece).map([&] { return sum; });
+}
+
+Result<uint64_t> read_folder(const fs::path& folder, const Sink& sink) {
+  return list_folder(folder).and_then([&](const Listing& listing) {
+    return sink(encode(listing))
+        .and_then([&] {
+          return read_span(folder, listing, {0, listing.pieces()}, sink);
+        })
+        .map([&](uint64_t sum) { return listing.checksum() + sum; });
+  });
 }
 
 bool is_damage(const Error& error) { return error.status == PSET_BAD_ARGUMENT; }
 
-Result<uint64_t> write_folder(const fs::path& folder, const Source& source) {
-  const Result<Listing> listing = source().and_then(decode<Listing>);
-  if (!listing) return tl::unexpected(listing.error());
-  uint64_t checksum = checksum_of(*listing);
-  Result<> done =
-      make_folder(folder).and_then([&] { return check_room(folder, listing->bytes()); });
-  for (const Listing::Entry& entry : listing->entries) {
-    const auto file = done.and_then([&] { return create(folder / entry.path, entry.mode); });
-    if (!file) done = tl::unexpected(file.error());
-    for (uint64_t taken = 0; taken < entry.size;) {
-      const Result<std::string_view> piece = source();
-      if (!piece) return tl::unexpected(piece.error());
-      checksum = hash_bytes(*piece, checksum);
-      if (done) done = write_piece(*file, *piece);
-      taken += piece->size();
+Result<> begin_copy(const fs::path& folder, const Listing& listing) {
+  Result<> done = make_folder(folder);
+  for (const Listing::Entry& entry : listing.entries) {
+    if (!done || entry.size > 0) continue;
+    const fs::path path = folder / entry.path;
+    if (S_ISDIR(entry.mode)) {
+      done = make_folder(path);
+    } else if (!open_to_write(path)) {
+      done = fail_errno("make " + path.string());
     }
   }
-  for (const Listing::Entry& entry : listing->entries) {
-    if (done) done = restore_time(folder, entry);
+  return done;
+}
+
+Result<> write_span(const fs::path& folder, const Listing& listing, Span span,
+                    const Source& source) {
+  Descriptor file;
+  Result<> written;
+  const auto take_piece = [&](const Piece& piece) {
+    return source().and_then([&](std::string_view bytes) -> Result<> {
+      if (bytes.size() != piece.size) return fail(PSET_UNREACHABLE, "a piece has a wrong length");
+      if (written && piece.needs_opening) {
+        const fs::path path = folder / piece.file.path;
+        file = open_to_write(path);
+        if (!file) written = fail_errno("make " + path.string());
+      }
+      if (written) written = write_piece(file, bytes, piece.offset);
+      return {};
+    });
+  };
+  return for_each_piece(listing, span, take_piece).and_then([&] { return written; });
+}
+
+// A file gets its mode only now, since a second stream could not open one that is read-only.
+Result<> finish_copy(const fs::path& folder, const Listing& listing) {
+  for (const Listing::Entry& entry : listing.entries) {
+    const fs::path path = folder / entry.path;
+    if (!S_ISDIR(entry.mode) && chmod(path.c_str(), entry.mode & ALLPERMS) != 0)
+      return fail_errno("set the mode of " + path.string());
+    if (Result<> done = restore_time(folder, entry); !done) return done;
   }
-  return done.map([&] { return checksum; });
+  return {};
 }
 
 // A folder's mode is in the checksum, so it must not depend on the umask or on its parent.

@@ -1,5 +1,6 @@
 // A rank's files as a series of pieces: a listing, and then the files' bytes. Its checksum covers
-// all but their times, and is the same on every node.
+// all but their times, and is the same on every node. It is the sum of a hash of the listing and
+// one of each piece, so several streams can each carry a span of the pieces.
 #pragma once
 
 #include <filesystem>
@@ -29,9 +30,23 @@ struct Listing {
   std::vector<Entry> entries;  // sorted, so a folder comes before what it holds
 
   [[nodiscard]] uint64_t bytes() const;
+  // The memory that the files take in /dev/shm: whole pages, and the kernel's records.
+  [[nodiscard]] uint64_t footprint() const;
+  // Each file is cut into pieces of kPieceBytes, and a last that may be shorter.
+  [[nodiscard]] uint64_t pieces() const;
+  // The listing's own share of the folder's checksum.
+  [[nodiscard]] uint64_t checksum() const;
   PSET_FIELDS(entries)
 };
 
+// Pieces of a listing's files, which are numbered from 0.
+struct Span {
+  uint64_t first = 0;
+  uint64_t end = 0;
+  PSET_FIELDS(first, end)
+};
+
+[[nodiscard]] Result<Listing> list_folder(const std::filesystem::path& folder);
 // Fails with PSET_BAD_ARGUMENT if it holds more than `limit_bytes`, anything but files and folders,
 // a hard link, or a file that is open for writing, whose end may still be in a program's buffer.
 // A file's other name in `lender` does not count as a link: see link_files().
@@ -49,6 +64,9 @@ struct Listing {
 using Sink = std::function<Result<>(std::string_view piece)>;
 using Source = std::function<Result<std::string_view>()>;
 
+// Returns the span's share of the checksum.
+[[nodiscard]] Result<uint64_t> read_span(const std::filesystem::path& folder,
+                                         const Listing& listing, Span span, const Sink& sink);
 // Both return the checksum.
 [[nodiscard]] Result<uint64_t> read_folder(const std::filesystem::path& folder, const Sink& sink);
 [[nodiscard]] inline Result<uint64_t> checksum_folder(const std::filesystem::path& folder) {
@@ -56,9 +74,13 @@ using Source = std::function<Result<std::string_view>()>;
 }
 // Whether its error shows that files are gone or changed. Otherwise another try may work.
 [[nodiscard]] bool is_damage(const Error& error);
-// Makes the folder. It takes every piece even if it can't write, so the sender can be told why.
-[[nodiscard]] Result<uint64_t> write_folder(const std::filesystem::path& folder,
-                                            const Source& source);
+
+// A copy is made by these three in turn. Several threads may write spans at once.
+[[nodiscard]] Result<> begin_copy(const std::filesystem::path& folder, const Listing& listing);
+// It takes every piece even if it can't write, so the sender can be told why.
+[[nodiscard]] Result<> write_span(const std::filesystem::path& folder, const Listing& listing,
+                                  Span span, const Source& source);
+[[nodiscard]] Result<> finish_copy(const std::filesystem::path& folder, const Listing& listing);
 
 [[nodiscard]] Result<> make_folder(const std::filesystem::path& folder);
 // With all that it holds, if it is there.

@@ -112,10 +112,11 @@ void Handover::start_deposits(std::vector<Address> stayers, const std::vector<Pa
     return gone_.contains(peer) || (asking_.contains(peer) && !heard_.contains(peer));
   });
   const size_t tried = kOthersAtOnce * deposit_rounds_++;
-  depositing_ = kStreams;
-  for (size_t stream = 0; stream < kStreams; ++stream) {
+  const size_t streams = store_.streams().limit();
+  depositing_ = streams;
+  for (size_t stream = 0; stream < streams; ++stream) {
     threads_.spawn([=, this] {
-      for (size_t at = stream; at < parts.size(); at += kStreams)
+      for (size_t at = stream; at < parts.size(); at += streams)
         deposit_with_one_of(stayers, parts[at].rank + tried, parts[at], left);
       --depositing_;
     });

@@ -9,6 +9,7 @@
 
 #include "base/address.hpp"
 #include "base/duration.hpp"
+#include "base/fixed.hpp"
 #include "wire/sodium.hpp"
 
 namespace pset::keep {
@@ -22,6 +23,18 @@ constexpr std::chrono::milliseconds kWaitStep = 100ms;
 constexpr Duration kQueueTime = 2ms;
 constexpr size_t kLeastWindowBytes = 32 << 10;
 constexpr size_t kFirstBufferBytes = 4 << 10;
+
+// A frame is a word, a tag and the encrypted body. The word has the body's length, and in its top
+// bit the cipher.
+constexpr size_t kWordBytes = sizeof(uint32_t);
+constexpr size_t kHeaderBytes = kWordBytes + Cipher::kTagBytes;
+constexpr uint32_t kChaChaBit = uint32_t{1} << 31;
+constexpr size_t kMostBodyBytes = size_t{64} << 20;
+
+Result<> set_up(std::optional<Cipher>& cipher, const Key& key, Cipher::Kind kind) {
+  if (cipher) return {};
+  return Cipher::make(key, kind).map([&](Cipher made) { cipher = std::move(made); });
+}
 
 Time now() { return std::chrono::time_point_cast<Duration>(Time::clock::now()); }
 
@@ -69,10 +82,10 @@ bool is_refusal(const Error& error) {
 }
 
 Link::Link(const Identity& self, Descriptor socket, int stop, Handshake handshake)
-    : socket_(std::move(socket)),
+    : self_(self),
+      socket_(std::move(socket)),
       stop_(stop),
       handshake_(std::move(handshake)),
-      digester_(self.key),
       buffer_(kFirstBufferBytes) {
   const int on = 1;
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
@@ -98,25 +111,26 @@ Link Link::accept(const Identity& self, Descriptor socket, int stop) {
 }
 
 Result<bool> Link::greet() {
-  if (const Result<> more = read_more(); !more) return tl::unexpected(more.error());
+  if (const Result<> more = read_more(kFirstBufferBytes); !more)
+    return tl::unexpected(more.error());
   std::string output;
   const Result<std::optional<LinkKeys>> outcome = handshake_.receive(unread_, output);
   const Result<> written = write(output);
   if (!outcome) return tl::unexpected(outcome.error());
-  if (const std::optional<LinkKeys>& keys = *outcome) {
-    writer_ = FrameWriter(keys->sending);
-    reader_ = FrameReader(keys->receiving);
-  }
+  if (const std::optional<LinkKeys>& keys = *outcome) keys_ = *keys;
   return written.map([&] { return outcome->has_value(); });
 }
 
 Result<> Link::send(std::string_view body) {
   waited_ = {};
-  std::string header;
-  writer_.append_header(header, body.size(), digester_(body));
-  return write(header, body.empty() ? 0 : MSG_MORE).and_then([&] { return write(body); }).map([&] {
-    pace(body.size());
-  });
+  const Cipher::Kind kind = Cipher::fastest();
+  if (Result<> ready = set_up(sending_, keys_.sending, kind); !ready) return ready;
+  frame_.resize(kHeaderBytes + body.size());
+  store_fixed(frame_.data(), static_cast<uint32_t>(body.size()) |
+                                 (kind == Cipher::Kind::kChaChaPoly ? kChaChaBit : 0));
+  if (!sending_ || !sending_->encrypt(body, &frame_[kHeaderBytes], &frame_[kWordBytes]))
+    return fail(PSET_SYSTEM_ERROR, "OpenSSL can't encrypt");
+  return write(frame_).map([&] { pace(body.size()); });
 }
 
 // TCP alone would fill the slowest link's queue, and a repair would wait behind that. So the send
@@ -141,29 +155,47 @@ void Link::pace(size_t sent_bytes) {
 Result<std::string_view> Link::receive() {
   waited_ = {};
   while (true) {
-    const Result<std::optional<Frame>> taken = reader_.take(unread_, digester_);
-    if (!taken) return tl::unexpected(taken.error());
-    if (const std::optional<Frame>& frame = *taken) return frame->body;
-    if (const Result<> more = read_more(); !more) return tl::unexpected(more.error());
+    const uint32_t word = unread_.size() < kWordBytes ? 0 : load_fixed<uint32_t>(unread_);
+    const size_t size = word & ~kChaChaBit;
+    if (size > kMostBodyBytes) return fail(PSET_UNREACHABLE, "a frame is too long");
+    if (unread_.size() >= kHeaderBytes + size) {
+      return open_frame(
+          size, (word & kChaChaBit) != 0 ? Cipher::Kind::kChaChaPoly : Cipher::Kind::kAesGcm);
+    }
+    // Whatever is read beyond this frame must be moved later, so that is kept small.
+    if (const Result<> more = read_more(size + kFirstBufferBytes); !more)
+      return tl::unexpected(more.error());
   }
 }
 
-Result<> Link::write(std::string_view bytes, int flags) {
+Result<std::string_view> Link::open_frame(size_t size, Cipher::Kind kind) {
+  char* frame = &buffer_[unread_.data() - buffer_.data()];
+  const std::string_view body = unread_.substr(kHeaderBytes, size);
+  unread_.remove_prefix(kHeaderBytes + size);
+  return set_up(receiving_, keys_.receiving, kind).and_then([&]() -> Result<std::string_view> {
+    if (receiving_ && receiving_->decrypt(body, frame + kHeaderBytes, frame + kWordBytes))
+      return body;
+    return fail(PSET_UNREACHABLE, "a frame has a wrong tag");
+  });
+}
+
+Result<> Link::write(std::string_view bytes) {
   while (!bytes.empty()) {
     if (Result<> ready = await(POLLOUT); !ready) return ready;
-    const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), flags | MSG_NOSIGNAL);
+    const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     if (count < 0 && errno != EAGAIN) return fail_errno("send", PSET_UNREACHABLE);
     bytes.remove_prefix(std::max<ssize_t>(count, 0));
   }
   return {};
 }
 
-Result<> Link::read_more() {
+// `most_bytes` counts those that are unread too, and must be more than these.
+Result<> Link::read_more(size_t most_bytes) {
   if (Result<> ready = await(POLLIN); !ready) return ready;
   const size_t held = unread_.size();
   if (held > 0) std::memmove(buffer_.data(), unread_.data(), held);
-  if (held == buffer_.size()) buffer_.resize(2 * held);
-  const ssize_t count = ::read(socket_.get(), &buffer_[held], buffer_.size() - held);
+  if (buffer_.size() < most_bytes) buffer_.resize(most_bytes);
+  const ssize_t count = ::read(socket_.get(), &buffer_[held], most_bytes - held);
   unread_ = {buffer_.data(), held + std::max<ssize_t>(count, 0)};
   if (count == 0) return fail(PSET_UNREACHABLE, "it has hung up");
   return count > 0 || errno == EAGAIN ? Result<>() : fail_errno("receive", PSET_UNREACHABLE);

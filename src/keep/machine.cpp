@@ -134,7 +134,7 @@ void Machine::begin_fetching(const std::vector<std::string_view>& parts) {
   const CheckpointId id = committed_.emplace(placement_.last->id);
   std::vector<uint32_t> lacking = world_.ranks;
   std::erase_if(lacking, [&](uint32_t rank) { return holdings_.contains({id, rank}); });
-  fetcher_.emplace(id, lacking, placement_);
+  fetcher_.emplace(id, lacking, placement_, streams_for(world_.slots));
 }
 
 void Machine::surveyed(const std::vector<Peer>& peers) {
@@ -282,7 +282,7 @@ void Machine::start_transfers() {
     }
   }
   for (const auto& [rank, transfer] : due) {
-    if (running++ >= kStreams) return;
+    if (running++ >= streams_for(world_.slots)) return;
     transfer->state = Transfer::State::kRunning;
     effects_.emplace_back(Copy{{transfer->id, rank}, placement_.buddy, verdict_});
   }

@@ -29,6 +29,7 @@ struct World {
   std::vector<uint32_t> ranks;  // of this node, rising
   Address address;
   std::string rack;
+  uint32_t slots = 0;  // of this node, which may be more than its ranks
 };
 
 class Machine {

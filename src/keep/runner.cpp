@@ -5,7 +5,6 @@
 
 #include <array>
 
-#include "base/address.hpp"
 #include "base/lists.hpp"
 #include "local/keep_folders.hpp"
 #include "local/seal.hpp"
@@ -18,12 +17,6 @@ namespace fs = std::filesystem;
 
 // Rank 0's seal waits so long at most for the daemon to say where the log stands.
 constexpr Duration kGlanceLimit = std::chrono::milliseconds(100);
-
-template <class Value>
-Result<Value> naming(Address peer, const Result<Value>& outcome) {
-  if (outcome) return outcome;
-  return fail(outcome.error().status, "{}: {}", to_string(peer), outcome.error().message);
-}
 
 void answer(const Descriptor& socket, const Result<>& outcome) {
   const Error error = outcome ? Error{PSET_OK} : outcome.error();
@@ -121,6 +114,13 @@ News& Runner::news() {
 
 void Runner::on(const Verify& verify) {
   threads_.spawn([this, part = verify.part] {
+    // A guest's files are out of every rank's reach, so their bytes are checked only when they are
+    // sent. But whoever cleans /dev/shm may have removed some.
+    const Store::Entry entry = store_.find(part);
+    if (entry.checksum && !entry.was_ours && !cast_.at_start.contains(part.rank) &&
+        list_folder(store_.path_of(part)).map(&Listing::footprint) == entry.footprint) {
+      return step([&] { machine_.verified(part, *entry.checksum); });
+    }
     do {
       const Result<Checksum> checksum = checksum_folder(store_.path_of(part));
       if (checksum || is_damage(checksum.error()))
@@ -129,54 +129,9 @@ void Runner::on(const Verify& verify) {
   });
 }
 
-void Runner::on(const Fetch& fetch) {
-  threads_.spawn([=, this] {
-    const Result<Checksum> checksum = naming(fetch.from, get(fetch));
-    step([&] { machine_.transferred(fetch.part, checksum); });
-  });
-}
-
-void Runner::on(const Survey& /*survey*/) {
-  threads_.spawn([this] {
-    do {
-      const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
-      if (!status || !status->in_touch || status->world.set.version < set_.version) continue;
-      std::vector<Peer> peers;
-      for (const admin::Seat& seat : status->roster) {
-        if (seat.keeper) peers.push_back({*seat.keeper, seat.launched});
-      }
-      return step([&] { machine_.surveyed(peers); });
-    } while (threads_.pause());
-  });
-}
-
-void Runner::on(const Ask& question) {
-  threads_.spawn([=, this] {
-    const Result<Held> held = naming(question.peer, ask(settings_.identity, question.peer,
-                                                        {question.id}, threads_.stop_descriptor()));
-    step([&] {
-      machine_.answered(question.peer, held.map([](const Held& all) { return all.ranks; }));
-    });
-  });
-}
-
-// After a refusal the machine goes on fetching, and asks again.
 void Runner::on(const GiveWay& give_way) {
   threads_.spawn([this, swap = Swap{set_, give_way.why}] {
     std::ignore = admin::call(settings_.dir, admin::Submit{swap}, kCallLimit);
-  });
-}
-
-void Runner::on(const Copy& copy) {
-  if (copy.to) store_.note_peer(copy.part, *copy.to);
-  threads_.spawn([=, this, known = machine_.checksum_of(copy.part),
-                  move = move_into(store_.path_of(copy.part))] {
-    if (move.valid()) move.wait();
-    const Result<Checksum> checksum = put(copy, known);
-    step([&] {
-      if (checksum) store_.set_checksum(copy.part, *checksum);
-      machine_.transferred(copy.part, checksum);
-    });
   });
 }
 
@@ -228,7 +183,9 @@ void Runner::on(const Seal& seal) {
                         seal.part.rank, to_string(set_), seal.part.id.number)});
   }
   add_once(roles, caller.role);
-  store_.add(seal.part, {.roles = std::move(roles)});
+  store_.add(
+      seal.part,
+      {.roles = std::move(roles), .footprint = caller.listing.footprint(), .was_ours = true});
   if (seal.part.rank == 0) sealed_at_[seal.part.id] = caller.sealed_at;
   take_files(seal.part.rank, store_.path_of(seal.part), {});
 }
@@ -276,18 +233,6 @@ std::shared_future<void> Runner::move_into(const fs::path& folder) const {
   if (move == moves_.end() || move->second.wait_for(Duration()) == std::future_status::ready)
     return {};
   return move->second;
-}
-
-Result<> Runner::install(const fs::path& draft, const Put& put, Checksum checksum, Address from) {
-  if (!machine_.wants(put.world, put.part)) return fail(PSET_SUPERSEDED, "it came too late");
-  if (store_.find(put.part).checksum != checksum) {
-    const fs::path folder = store_.path_of(put.part);
-    discard(folder);  // a damaged copy
-    if (::rename(draft.c_str(), folder.c_str()) != 0) return fail_errno("keep a copy");
-    store_.add(put.part, {checksum, put.roles, {from}});
-  }
-  machine_.received(put.part, checksum);  // also of a deposit, which it does not know
-  return {};
 }
 
 // ---- On threads ----
@@ -356,21 +301,12 @@ void Runner::serve_rank(Descriptor socket) {
   });
 }
 
-void Runner::serve_peer(Link& link, const Request& request) {
-  if (const auto* message = std::get_if<Message>(&request))
-    return step([&] { machine_.hear(link.peer(), *message); });
-  const Put& put = std::get<Put>(request);
-  link.set_stop(threads_.stop_descriptor());
-  if (put.verdict) step(std::bind_front(&Machine::learn, &machine_, *put.verdict));
-  const Result<Checksum> taken = receive(link, put);
-  std::ignore = link.send(encode(Receipt{taken ? "" : taken.error().message}));
-}
-
 Result<> Runner::make_homes(std::optional<CheckpointId> last) const {
   Result<> made;
   for (const auto& [rank, role] : cast_.at_start) {
     const fs::path home = home_of(rank);
     if (made) made = make_folder(home).and_then([&] { return make_folder(home / "next"); });
+    if (last) store_.note_lent({*last, rank});
     if (made && last) made = link_files(store_.path_of({*last, rank}), home / "last");
   }
   return made;
@@ -383,39 +319,6 @@ void Runner::watch_homes() const {
     if (access(homes_.c_str(), F_OK) == 0 || errno != ENOENT) continue;
     if (admin::call(settings_.dir, admin::Submit{note}, kCallLimit)) return;
   }
-}
-
-Result<Link> Runner::call(Address peer, const Request& request) const {
-  return keep::call(settings_.identity, peer, request, threads_.stop_descriptor());
-}
-
-Result<Checksum> Runner::get(const Fetch& fetch) {
-  return call(fetch.from, Get{fetch.part}).and_then([&](Link link) {
-    return link.receive_as<Offer>().and_then([&](const Offer& offer) -> Result<Checksum> {
-      if (!offer.found) return fail(PSET_NOT_FOUND, "it has no sound copy");
-      return receive(link, {.world = set_.version, .part = fetch.part, .roles = offer.roles});
-    });
-  });
-}
-
-Result<Checksum> Runner::put(const Copy& copy, std::optional<Checksum> known) const {
-  const fs::path folder = store_.path_of(copy.part);
-  if (!copy.to) return checksum_folder(folder);
-  const Put request{set_.version, copy.part, copy.verdict, store_.find(copy.part).roles};
-  return naming(*copy.to, call(*copy.to, request).and_then([&](Link link) {
-    return deliver_folder(link, folder, known);
-  }));
-}
-
-Result<Checksum> Runner::receive(Link& link, const Put& put) {
-  const fs::path draft = store_.new_draft();
-  Result<Checksum> taken = receive_folder(link, draft).and_then([&](Checksum checksum) {
-    Result<> installed = fail(PSET_SUPERSEDED, "the world is over");
-    step([&] { installed = install(draft, put, checksum, link.peer()); });
-    return installed.map([&] { return checksum; });
-  });
-  remove_folder(draft);
-  return taken;
 }
 
 bool Runner::fits_its_rank(const Part& part) const {

@@ -81,8 +81,8 @@ class Runner {
   void take_files(uint32_t rank, const std::filesystem::path& to, const Result<>& outcome);
   // The end of take_files() into that folder. Not valid unless it is still under way.
   [[nodiscard]] std::shared_future<void> move_into(const std::filesystem::path& folder) const;
-  [[nodiscard]] Result<> install(const std::filesystem::path& draft, const Put& put,
-                                 Checksum checksum, Address from);
+  [[nodiscard]] Result<> install(const std::filesystem::path& draft, const Put& put, Taken files,
+                                 Address from);
 
   // These run on threads.
   void recall();
@@ -97,6 +97,8 @@ class Runner {
   [[nodiscard]] Result<Checksum> put(const Copy& copy, std::optional<Checksum> known) const;
   [[nodiscard]] Result<Checksum> receive(Link& link, const Put& put);
 
+  // As in Intake.
+  [[nodiscard]] bool spares_ranks(uint64_t footprint, uint64_t bytes_left) const;
   [[nodiscard]] bool fits_its_rank(const Part& part) const;
   [[nodiscard]] std::filesystem::path home_of(uint32_t rank) const;
 

@@ -57,6 +57,10 @@ void Server::serve(Link& link) {
   if (!request) return;
   std::visit(
       Overloaded{[&](const Get& get) { give(link, get.part); },
+                 [&](const Share& share) {
+                   if (is_damage(share_folder(link, store_.path_of(share.part), share)))
+                     store_.set_checksum(share.part, std::nullopt);
+                 },
                  [&](const List& list) {
                    for_each_number(list.verify, [&](uint32_t rank) { verify({list.id, rank}); });
                    const Version started = store_.started();  // first: it vouches for the commit

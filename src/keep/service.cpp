@@ -13,7 +13,8 @@ constexpr Duration kLongestTick = std::chrono::milliseconds(500);
 
 Service::Service(Settings settings, std::filesystem::path root, uint32_t slots)
     : settings_(std::move(settings)),
-      store_(std::make_unique<Store>(std::move(root))),
+      slots_(slots),
+      store_(std::make_unique<Store>(std::move(root), slots)),
       deposits_(std::make_unique<Deposits>(*store_, slots, settings_.limit_bytes)),
       handover_(std::make_unique<Handover>(settings_, *store_)) {}
 
@@ -26,6 +27,7 @@ Service::~Service() {
 
 Result<> Service::open() {
   if (threads_.stop_descriptor() < 0) return fail_errno("make an event descriptor");
+  if (Result<> loaded = load_ciphers(); !loaded) return loaded;
   return listen_on(ip_of(settings_.identity.address)).and_then([&](Listener listener) {
     settings_.identity.address = listener.address;
     server_ = std::make_unique<Server>(settings_.identity, std::move(listener.socket), *store_,
@@ -47,8 +49,11 @@ Result<> Service::begin(const SetName& set, uint32_t size, Cast cast) {
   end();
   deposits_->set_world(set.version);
   version_ = set.version;
-  World world{
-      .set = set, .size = size, .address = settings_.identity.address, .rack = settings_.rack};
+  World world{.set = set,
+              .size = size,
+              .address = settings_.identity.address,
+              .rack = settings_.rack,
+              .slots = slots_};
   for (const auto& [rank, role] : cast.at_start) world.ranks.push_back(rank);
   const auto runner =
       std::make_shared<Runner>(settings_, *store_, std::move(world), std::move(cast));

@@ -79,6 +79,7 @@ class Service {
   [[nodiscard]] std::shared_ptr<Runner> present() const;
 
   Settings settings_;
+  const uint32_t slots_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Deposits> deposits_;
   mutable std::mutex mutex_;  // for changes of the next, which the server reads

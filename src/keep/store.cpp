@@ -28,6 +28,11 @@ void Store::note_peer(const Part& part, Address peer) {
   if (entries_.contains(part)) entries_[part].peers.insert(peer);
 }
 
+void Store::note_lent(const Part& part) {
+  const std::lock_guard lock(mutex_);
+  if (entries_.contains(part)) entries_[part].was_ours = true;
+}
+
 Store::Entry Store::find(const Part& part) const {
   const std::lock_guard lock(mutex_);
   return entries_.contains(part) ? entries_.at(part) : Entry();

@@ -11,6 +11,7 @@
 
 #include "keep/effects.hpp"
 #include "keep/roles.hpp"
+#include "keep/streams.hpp"
 
 namespace pset::keep {
 
@@ -20,20 +21,25 @@ class Store {
     std::optional<Checksum> checksum;  // none until it has been read once, or if it is damaged
     std::vector<Role> roles;           // for any of which its rank may have written it
     std::set<Address> peers;           // launchers that may have it too
+    uint64_t footprint = 0;            // as in Listing
+    bool was_ours = false;  // a rank of this node has had the files, and may have written into them
   };
 
-  explicit Store(std::filesystem::path root) : root_(std::move(root)) {}
+  explicit Store(std::filesystem::path root, uint32_t slots = 1)
+      : root_(std::move(root)), streams_(slots) {}
 
   [[nodiscard]] const std::filesystem::path& root() const { return root_; }
   [[nodiscard]] std::filesystem::path path_of(const Part& part) const;
   [[nodiscard]] std::filesystem::path new_draft();
+  [[nodiscard]] Streams& streams() { return streams_; }
 
   // None of these touches a file.
   void add(const Part& part, Entry entry);
   void forget(const Part& part);
-  // These two do nothing to a part that has been forgotten.
+  // These three do nothing to a part that has been forgotten.
   void set_checksum(const Part& part, std::optional<Checksum> checksum);
   void note_peer(const Part& part, Address peer);
+  void note_lent(const Part& part);
   // An earlier one than committed() changes nothing.
   void note_committed(CheckpointId id);
   // That world has restored its checkpoint, or does without.
@@ -50,6 +56,7 @@ class Store {
 
  private:
   const std::filesystem::path root_;
+  Streams streams_;
   std::atomic<uint64_t> drafts_ = 0;
   std::atomic<Version> started_;
   mutable std::mutex mutex_;

@@ -4,8 +4,10 @@
 #include <filesystem>
 
 #include "keep/effects.hpp"
+#include "keep/folder.hpp"
 #include "keep/link.hpp"
 #include "keep/roles.hpp"
+#include "keep/streams.hpp"
 
 namespace pset::keep {
 
@@ -41,7 +43,15 @@ struct Deposit {
   PSET_FIELDS(part, roles, committed, left)
 };
 
-using Request = std::variant<Put, Get, Message, List, Deposit>;
+// From a launcher that is receiving this part, and has a stream to spare. It goes on to order
+// spans.
+struct Share {
+  Part part;
+  Checksum listing = 0;  // as Listing::checksum()
+  PSET_FIELDS(part, listing)
+};
+
+using Request = std::variant<Put, Get, Message, List, Deposit, Share>;
 
 struct Demand {
   bool held = false;  // already
@@ -79,7 +89,24 @@ struct Receipt {
 // The same, and then it waits for a Receipt.
 [[nodiscard]] Result<Checksum> deliver_folder(Link& link, const std::filesystem::path& folder,
                                               std::optional<Checksum> known);
+// Answers a Share, until the caller hangs up or the files can't be read. Returns which it was.
+[[nodiscard]] Error share_folder(Link& link, const std::filesystem::path& folder,
+                                 const Share& share);
+
+struct Intake {
+  Part part;
+  Streams& streams;
+  // Whether files of that footprint would leave the node's ranks enough memory. It may be empty.
+  std::function<bool(uint64_t footprint, uint64_t bytes_left)> spares_ranks;
+};
+
+struct Taken {
+  Checksum checksum = 0;
+  uint64_t footprint = 0;  // as in Listing
+};
+
 // After a failure, `folder` may hold anything.
-[[nodiscard]] Result<Checksum> receive_folder(Link& link, const std::filesystem::path& folder);
+[[nodiscard]] Result<Taken> receive_folder(Link& link, const std::filesystem::path& folder,
+                                           const Intake& intake);
 
 }  // namespace pset::keep

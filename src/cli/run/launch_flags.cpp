@@ -69,6 +69,22 @@ void check_programs(const launch::Plan& plan, const RanksBySet& sets) {
                 format_ranges(left));
 }
 
+// A loss in such a set gives its other members new ranks in it, and so costs the checkpoint.
+void check_no_set_shrinks(const launch::Plan& plan, const Layout& layout, const RanksBySet& sets) {
+  if (!sets.contains(plan.set)) return;
+  for (const LayoutSet& set : layout.sets) {
+    const Runs& ranks = sets.at(set.name);
+    if (set.repair != PSET_REPAIR_SHRINK || !set.parents.empty() ||
+        length(without(ranks, sets.at(plan.set))) == length(ranks)) {
+      continue;
+    }
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "--keep can't restore a checkpoint once {0} has shrunk, since {0} has ranks of "
+                  "the world; give it on_failure = \"replace\"",
+                  set.name);
+  }
+}
+
 bool is_linked_to_library(const launch::Program& program) {
   return launch::find_program(program.file).map(launch::has_library_note).value_or(false);
 }
@@ -207,6 +223,7 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
   must(check_name(plan.set));
   for (const LayoutSet& named : layout.sets) plan.layout_sets.push_back(named.name);
   check_programs(plan, sets);
+  if (keep_bytes != 0) check_no_set_shrinks(plan, layout, sets);
   return plan;
 }
 

@@ -231,10 +231,9 @@ with open(sys.argv[1], "wb", 0) as file:
 """
 
 
-def start_in_small_memory(cluster, script):
+def start_in_small_memory(cluster, script, mount="mount -t tmpfs -o size=64m shm /dev/shm"):
     """Two ranks on two nodes, which share 64 MiB."""
-    private = ["unshare", "--map-root-user", "--mount", "sh", "-c",
-               'mount -t tmpfs -o size=64m shm /dev/shm && exec "$@"', "sh"]
+    private = ["unshare", "--map-root-user", "--mount", "sh", "-c", f'{mount} && exec "$@"', "sh"]
     if subprocess.run([*private, "true"]).returncode:
         pytest.skip("it takes a namespace in which /dev/shm can be mounted")
     return cluster.start(
@@ -252,6 +251,18 @@ def test_a_full_memory_drops_the_checkpoint_and_leaves_the_last_one_whole(make_c
     output, errors = job.communicate(timeout=PATIENCE_S)
     assert (job.returncode, output) == (0, "whole\nwhole\n"), errors
     assert "could not keep checkpoint 2" in errors and "its memory is full" in errors
+
+
+@pytest.mark.parametrize("free_mib, complaint", [(4, "bytes free"), (12, "own ranks' next files")])
+def test_a_copy_is_refused_if_the_memory_lacks_room_for_it_or_for_the_ranks_next_files(
+        make_cluster, tmp_path, free_mib, complaint):
+    """/dev/shm has room. The machine's memory counts as a cgroup's does, and is easier to fake."""
+    (meminfo := tmp_path / "meminfo").write_text(f"MemAvailable: {free_mib * 1024} kB\n")
+    script = """head -c 8M /dev/zero >$PSET_KEEP/next/state; pset keep 1"""
+    job = start_in_small_memory(make_cluster(), script, f"mount --bind {meminfo} /proc/meminfo")
+    errors = job.communicate(timeout=PATIENCE_S)[1]
+    assert job.returncode == 0 and "could not keep checkpoint 1" in errors, errors
+    assert "its memory is full: the machine or the job's cgroup" in errors and complaint in errors
 
 
 def test_a_world_that_restarts_in_a_full_memory_waits_for_room(make_cluster):
@@ -279,6 +290,15 @@ def test_a_launcher_says_so_if_another_lacks_the_flag(make_cluster):
                                stdin=subprocess.DEVNULL, stderr=subprocess.PIPE)
                  for node, flags in enumerate([["--keep", "1M"], []])]
     assert "only some launchers have --keep" in launchers[0].communicate(timeout=PATIENCE_S)[1]
+
+
+def test_a_layout_in_which_ranks_of_the_world_would_shrink_a_set_is_refused(start_world):
+    layout = '[[set]]\nname = "all"\nranks = "0-1"\n' \
+             '[[set]]\nname = "io"\nranks = "{}"\non_failure = "shrink"\n'
+    flags = "--keep", "1M", "--set", "all"
+    world = start_world(*flags, script="echo started", layout=layout.format("1-2"))
+    assert (world.status(), world.output.read_text()) == (2, "")
+    assert 'once io has shrunk' in world.errors.read_text()
 
 
 @pytest.mark.parametrize("size", ["0", "-1M", "16X", "16MM", "M", "nan", "9999999T"])

@@ -319,18 +319,6 @@ def test_the_status_shows_no_checkpoint_that_was_given_up(make_cluster):
     nodes.expect(lambda: "checkpoint 3" in " ".join(nodes.pset("status").split()))
 
 
-@pytest.mark.xfail(reason="files go only to a rank with its writer's place in every set",
-                   match="AssertionError: the checkpoint is lost")
-def test_a_side_set_that_shrinks_costs_no_checkpoint(make_cluster):
-    nodes = Nodes(make_cluster(), 3).begin(
-        layout=TWO_RANKS + '[[set]]\nname = "io"\nranks = "0-1"\non_failure = "shrink"\n')
-    nodes.launch_all("--set=coupled", *KEEPING)
-    nodes.expect(lambda: "committed checkpoint 10" in nodes.pset("log", "--all"))
-    nodes.await_spares(1)
-    send_away(nodes, 2)
-    check_the_next_world_has_a_checkpoint(nodes, 2)
-
-
 @pytest.mark.xfail(reason="after the end, ranks may take any time",
                    raises=subprocess.TimeoutExpired)
 def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):

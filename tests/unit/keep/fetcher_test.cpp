@@ -9,7 +9,7 @@ TEST(Fetcher, FindsAPartThatALeaverDepositedWithASpareThatHadAnswered) {
   const Address leaver(1);
   const Address spare(2);
   Placement placement;
-  Fetcher fetcher({Version(1), 10}, {0}, placement);
+  Fetcher fetcher({Version(1), 10}, {0}, placement, 1);
   std::optional<Address> fetched_from;
   for (uint32_t survey = 0; survey < 2 * Fetcher::kSurveysUntilGone && !fetched_from; ++survey) {
     fetcher.surveyed({{leaver, false}, {spare, true}});

@@ -40,7 +40,11 @@ class Folders : public testing::Test {
         Link::accept({listener.address, derive_key("key")}, accept_from(listener.socket), -1);
     Result<bool> proven = false;
     while (proven == false) proven = link.greet();
-    return proven.and_then([&](bool /*yes*/) { return receive_folder(link, to_); });
+    Streams streams(1);
+    return proven.and_then([&](bool /*yes*/) {
+                   return receive_folder(link, to_, {{}, streams});
+                 })
+        .map([](Taken files) { return files.checksum; });
   }
 
   static Checksum checksum_of(const fs::path& folder) {
@@ -138,6 +142,65 @@ TEST_F(Folders, AreNotTakenForDamagedWhenDescriptorsRunOut) {
   EXPECT_FALSE(is_damage(starved.error()));
   fs::remove_all(from_);
   EXPECT_TRUE(is_damage(read().error()));
+}
+
+// A launcher that serves one part, with a large read-only file and many small ones.
+class LargePart : public testing::Test {
+ protected:
+  LargePart() {
+    fs::create_directory(store_.path_of(part_));
+    for (size_t at = 0; at < large_.size(); at += 4093) large_[at] = static_cast<char>(at / 4093);
+    write_large();
+    fs::permissions(store_.path_of(part_) / "large", fs::perms::owner_read);
+    for (int count = 0; count < 150; ++count)
+      std::ofstream(store_.path_of(part_) / std::to_string(count)) << count;
+    store_.add(part_, {.checksum = must(checksum_folder(store_.path_of(part_)))});
+    must(server_.start());
+  }
+
+  void write_large() {
+    fs::remove(store_.path_of(part_) / "large");
+    std::ofstream(store_.path_of(part_) / "large") << large_;
+  }
+
+  Result<Taken> fetch(Streams& streams) {
+    Link link = must(call(identity_, identity_.address, Get{part_}, -1));
+    if (!must(link.receive_as<Offer>()).found) return fail(PSET_NOT_FOUND, "no sound copy");
+    fs::remove_all(to_);
+    Result<Taken> taken = receive_folder(link, to_, {part_, streams});
+    EXPECT_FALSE(link.receive());  // so the server has done with it
+    return taken;
+  }
+
+  Scratch scratch_;
+  const fs::path to_ = scratch_.path() / "to";
+  std::string large_ = std::string(300 * kPieceBytes + 5, 'x');
+  const Part part_{{Version(1), 10}, 3};
+  Store store_{scratch_.path()};
+  Listener listener_ = must(listen_on(kLoopback));
+  const Identity identity_{listener_.address, derive_key("key")};
+  Server server_{identity_, std::move(listener_.socket), store_, {}};
+};
+
+TEST_F(LargePart, ArrivesWholeOnAnyNumberOfStreams) {
+  for (const uint32_t busy : {0, 2, 4}) {
+    Streams streams(4);
+    for (uint32_t count = 0; count < busy; ++count) streams.take();
+    EXPECT_EQ(must(fetch(streams)).checksum, store_.find(part_).checksum);
+    EXPECT_EQ(must(checksum_folder(to_)), store_.find(part_).checksum);
+    EXPECT_TRUE(scratch_.read("to/large") == large_);
+    EXPECT_EQ(streams.has_idle(), busy < 4);
+  }
+}
+
+TEST_F(LargePart, WithTwoPiecesInEachOthersPlaceIsRefusedAndOfferedNoMore) {
+  const auto piece = [&](size_t number) { return &large_[number * kPieceBytes]; };
+  std::swap_ranges(piece(100), piece(101), piece(200));
+  write_large();
+  fs::permissions(store_.path_of(part_) / "large", fs::perms::owner_read);
+  Streams streams(4);
+  EXPECT_ERROR(fetch(streams), "changed since they were sealed");
+  EXPECT_ERROR(fetch(streams), "no sound copy");
 }
 
 TEST(KeepServer, AnswersAPeerWhileStrangersHoldMoreConnectionsThanItAllows) {
