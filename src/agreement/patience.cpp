@@ -90,7 +90,11 @@ Duration Patience::for_coordinator() const {
 }
 
 Duration Patience::for_kernel() const {
-  return std::clamp(2 * seen_.outage.length, settings_.longest_silence(),
+  return std::max(for_kernel_past_arp(), settings_.longest_silence());
+}
+
+Duration Patience::for_kernel_past_arp() const {
+  return std::clamp(2 * seen_.outage.length, settings_.ride_through(),
                     longest_for_kernel(settings_));
 }
 

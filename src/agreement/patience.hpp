@@ -63,6 +63,8 @@ class Patience {
   [[nodiscard]] Duration for_work() const { return 2 * overrun_.length; }
   // For a kernel that answers no probe: the ride-through, to three node timeouts; and for ARP.
   [[nodiscard]] Duration for_kernel() const;
+  // The same without the ARP wait, for a kernel that is silent on a path that ARP can't block.
+  [[nodiscard]] Duration for_kernel_past_arp() const;
   [[nodiscard]] static Duration longest_for_kernel(const Settings& settings) {
     return settings.with_arp(3 * settings.node_timeout);
   }

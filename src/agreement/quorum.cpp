@@ -28,6 +28,7 @@ bool Tally::merge(const Tally& other) {
     std::optional<Bitmap>& own = this->*rare;
     if (const auto& theirs = other.*rare) (own ? *own : own.emplace()).merge(*theirs);
   }
+  if (other.arp_waits) (arp_waits ? *arp_waits : arp_waits.emplace()).merge(*other.arp_waits);
   best = std::max(best, other.best);
   best_voteless = std::max(best_voteless, other.best_voteless);
   if (other.ballots.empty()) return news;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "agreement/arp_waits.hpp"
 #include "agreement/roster.hpp"
 #include "agreement/wave.hpp"
 #include "base/bitmap.hpp"
@@ -52,7 +53,8 @@ struct Tally {
   // For a Beat that tells of a wait for leases: extend none for slots ousted up to its `upheaval`.
   std::optional<Bitmap> cleared;  // absent, and so no cost, in all other replies
   std::optional<Bitmap> torn;  // for a Vote: have dropped a last record, and are not admitted yet
-  std::optional<Bitmap> diskless;  // for a Census: have their logs in memory
+  std::optional<Bitmap> diskless;     // for a Census: have their logs in memory
+  std::optional<ArpWaits> arp_waits;  // for a Beat that asks for them
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -71,7 +73,7 @@ struct Tally {
   [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
               ballots, voteless, best, best_voteless, diverged, assent, current, stopping, cleared,
-              torn, diskless)
+              torn, diskless, arp_waits)
 };
 struct Tally::Encoded : Tally {};
 

@@ -67,6 +67,10 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
                     (wave.segment() && log_.matched() < wave.segment()->commit);
   if ((progress_.stuck && lags) || unadmitted || untold) tally.ailing = tally.alive;
   if (beat && stopping_) tally.stopping = tally.alive;
+  if (beat && beat->bulletin.asks_for_arp_waits && arp_wait_ != ArpWait::kWaived) {
+    ArpWaits& waits = tally.arp_waits.emplace();
+    (arp_wait_ == ArpWait::kNoLinkLocal ? waits.no_link_local : waits.few_neighbours).set(self);
+  }
   if (beat && beat->bulletin.lease_left > Duration() && beat->bulletin.upheaval <= cleared_)
     tally.cleared = tally.alive;
   const bool polled = std::holds_alternative<Vouch>(wave.question);

@@ -6,6 +6,7 @@
 
 #include "agreement/log.hpp"
 #include "agreement/quorum.hpp"
+#include "base/arp.hpp"
 
 namespace pset {
 
@@ -41,6 +42,8 @@ class Voter {
   void presume_stuck() { presumed_stuck_ = true; }
   // From now on it answers beats with Tally::stopping.
   void ask_to_stop() { stopping_ = true; }
+  // For Tally::arp_waits.
+  void note_arp_wait(ArpWait wait) { arp_wait_ = wait; }
   // For Tally::cleared: no extension of this daemon's serves slots that these entries have ousted.
   void clear_through(Index entry) { cleared_ = entry; }
   // Whether it has long had beats, but none of the entries that they tell of.
@@ -96,6 +99,7 @@ class Voter {
   bool presumed_stuck_ = false;
   bool diskless_ = false;
   bool stopping_ = false;
+  ArpWait arp_wait_ = ArpWait::kFewNeighbours;
   Index cleared_;
   Index backlog_;  // what was committed by its first beat
   std::optional<Time> awaits_admission_since_;

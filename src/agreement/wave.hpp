@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "agreement/arp_waits.hpp"
 #include "agreement/entry.hpp"
 #include "agreement/lapses.hpp"
 #include "agreement/patience.hpp"
@@ -81,10 +82,12 @@ struct Bulletin {
   Duration wall_time{};   // at which a routine beat began: see ClockLead
   Duration round_trip{};  // of recent beats
   Bitmap accused;         // have been silent for so long that this beat may complete their verdicts
+  bool asks_for_arp_waits = false;    // see ArpSurvey
+  std::optional<ArpWaits> arp_waits;  // its result
 
   PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
               startup_spent, unbacked, ended_by, upheaval, voteless, may_stop, grants, lease_left,
-              wall_time, round_trip, accused)
+              wall_time, round_trip, accused, asks_for_arp_waits, arp_waits)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

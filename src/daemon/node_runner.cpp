@@ -32,7 +32,11 @@ NodeConfig make_config(const DaemonOptions& options) {
 NodeRunner::NodeRunner(const Surroundings& around)
     : around_(around),
       prober_(around.loop, around.options->self.address,
-              std::bind_front(&NodeRunner::on_probed, this)) {}
+              std::bind_front(&NodeRunner::on_probed, this)),
+      side_paths_(
+          around.loop, around.options->identity(),
+          [this](Address to, std::string_view packet) { transport_->send_packet(to, packet); },
+          std::bind_front(&NodeRunner::on_side_news, this)) {}
 
 // The port opens first. A long log takes a while, and to others a closed port means a dead daemon.
 Result<std::unique_ptr<NodeRunner>> NodeRunner::begin(const Surroundings& around,
@@ -135,6 +139,11 @@ void NodeRunner::flush_node(Time now) {
   }
   prober_.tick(now);
   for (const Address target : effects.probes) probe(now, target);
+  side_paths_.tick(now);
+  for (const Address peer : effects.side_probes) side_paths_.probe(now, peer);
+  for (const Address peer : effects.side_checks) {
+    if (!transport_->lacks_carrier(peer)) side_paths_.check(now, peer);
+  }
 
   operations_->after_flush(now, effects);
   if (supervisors_->step(now, effects)) news_ = true;
@@ -214,7 +223,8 @@ Time NodeRunner::deadline() const {
   if (news_) return Time();
   return std::min({node_->deadline(), local_->deadline(), fences_->deadline(),
                    supervisors_->deadline(), operations_->deadline(), transport_->deadline(),
-                   prober_.deadline(), disk_->deadline(), departure_.deadline()});
+                   prober_.deadline(), side_paths_.deadline(), disk_->deadline(),
+                   departure_.deadline()});
 }
 
 std::vector<Memory> NodeRunner::hot_memory() const {
@@ -288,6 +298,10 @@ void NodeRunner::on_probed(const Prober::Answer& answer) {
   const Time now = current_time();
   if (answer.listening) transport_->path_works(now, answer.from, answer.asked);
   node_->probed(now, answer.from, answer.listening ? Probed::kListening : Probed::kRefused);
+}
+
+void NodeRunner::on_side_news(Address peer, SideNews news) {
+  if (!halted_) node_->side_news(current_time(), peer, news);
 }
 
 void NodeRunner::on_bad_input(Address from, const Error& error) {

@@ -30,6 +30,7 @@ void add_agreement(admin::Status& status, NodeStatus node) {
   status.elections_won = node.elections_won;
   status.joining = node.joining;
   status.diskless = node.diskless;
+  status.arp_waits = std::move(node.arp_waits);
 }
 
 std::optional<Address> keeper_on(NodeId node, const Directory& directory) {

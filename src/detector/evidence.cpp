@@ -23,10 +23,13 @@ void Evidence::add(Time now, const Testimony& testimony) {
     return;
   }
   word.awaits_retry = testimony.awaits_retry;
+  word.hidden |= testimony.hidden;
   if (const auto& sample = testimony.sample;
       sample && sample->term == term_ && Time(sample->started) > word.until) {
     word.until = Time(sample->started);
     word.watched = sample->watched;
+    word.direct = sample->direct;
+    word.close = sample->close;
   }
 }
 
@@ -41,7 +44,9 @@ Bitmap Evidence::unwatched() const {
 Bitmap Evidence::accused(Time now) const {
   Bitmap nodes;
   for (const auto& [node, file] : files_) {
-    if (!walled_until_.contains(node) && now >= beat_wanted(node, file)) nodes.set(node);
+    const Time wanted =
+        std::min(beat_wanted(node, file, Wait::kWaived), beat_wanted(node, file, Wait::kWithArp));
+    if (now >= wanted && !walled_until_.contains(node)) nodes.set(node);
   }
   return nodes;
 }
@@ -58,37 +63,60 @@ void Evidence::forget_old(Time now) {
   });
 }
 
-Time Evidence::due(NodeId node, const File& file, Time since) const {
+Time Evidence::due(NodeId node, const File& file, Time since, Wait wait) const {
   since = silence_.with_quorum(since);
-  if (inherited_ && inherited_->node == node &&
+  if (inherited_ && inherited_->node == node && (wait == Wait::kWithArp || inherited_->aside) &&
       since < inherited_->at + 2 * patience_.settings().beat_interval()) {
     since = std::min(since, inherited_->at);
   }
   since = std::max({since, counts_from_, file.alive_at, silence_.unanswered_since(node)});
-  return since == kNever ? kNever : since + patience_.for_kernel();
+  if (since == kNever) return kNever;
+  return since + (wait == Wait::kWaived ? patience_.for_kernel_past_arp() : patience_.for_kernel());
+}
+
+bool Evidence::may_waive(const File& file) {
+  const auto is_hidden = [](const auto& word) { return word.second.hidden; };
+  const auto is_direct = [](const auto& word) { return word.second.direct; };
+  return std::ranges::none_of(file.words, is_hidden) &&
+         std::ranges::count_if(file.words, is_direct) >= kDirectWitnesses;
 }
 
 // This daemon's own words reach it even while it is cut off, so they can only back another's.
-bool Evidence::shows_death(NodeId node, const File& file, uint32_t witnesses) const {
+bool Evidence::shows_death(NodeId node, const File& file, uint32_t witnesses, Wait wait) const {
+  if (wait == Wait::kWaived && !may_waive(file)) return false;
   Time end = kNever;
   for (const auto& [witness, word] : file.words) {
     if (word.awaits_retry) return false;
-    const Time needed = due(node, file, word.since());
+    if (wait == Wait::kWaived && !word.direct) continue;
+    const Time needed = due(node, file, word.since(), wait);
     if (witness != self_ && word.until >= needed) end = std::min(end, needed);
   }
   const auto backs = [&](const auto& word) { return word.second.until >= end; };
+  const auto backs_directly = [&](const auto& word) {
+    return backs(word) && word.second.direct && word.second.close;
+  };
+  if (wait == Wait::kWaived && std::ranges::count_if(file.words, backs_directly) < kDirectWitnesses)
+    return false;
   return silence_.backed_at() >= end && std::ranges::count_if(file.words, backs) >= witnesses;
 }
 
-Time Evidence::beat_wanted(NodeId node, const File& file) const {
+Time Evidence::beat_wanted(NodeId node, const File& file, Wait wait) const {
+  if (wait == Wait::kWaived && !may_waive(file)) return kNever;
   // The next beat may reach a witness sooner than the last one did.
   const Duration jitter = patience_.settings().beat_interval() / 20;
   Time earliest = kNever;
   for (const auto& [witness, word] : file.words) {
     if (witness == self_ || word.until <= word.since()) continue;
+    if (wait == Wait::kWaived && !word.direct) continue;
     earliest = std::min(earliest, std::min(word.first_at, word.since() + jitter));
   }
-  return due(node, file, earliest);
+  return due(node, file, earliest, wait);
+}
+
+Time Evidence::next_beat_wanted(NodeId node, const File& file) const {
+  const Time early = beat_wanted(node, file, Wait::kWaived);
+  const Time late = beat_wanted(node, file, Wait::kWithArp);
+  return silence_.backed_at() < early ? std::min(early, late) : late;
 }
 
 Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {
@@ -106,9 +134,10 @@ Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {
     const bool late = silence_.late().test(node);
     const uint32_t witnesses =
         std::min(kWitnesses, std::max(able_count - able.test(node), majority));
-    if (shows_death(node, file, witnesses)) {
+    if (shows_death(node, file, witnesses, Wait::kWaived) ||
+        shows_death(node, file, witnesses, Wait::kWithArp)) {
       findings.dead.set(node);
-    } else if (const Time wanted = beat_wanted(node, file); wanted != kNever) {
+    } else if (const Time wanted = next_beat_wanted(node, file); wanted != kNever) {
       if (late) findings.suspects.set(node);
       if (file.words.size() >= witnesses) last_wanted = std::max(last_wanted, wanted);
     } else if (!late && is_unwatched(file)) {

@@ -10,6 +10,10 @@
 // A watch that has been out of contact for a ride-through begins again, so no rest of that length
 // between two outages is missed. None of this depends on who was the coordinator at the beginning.
 // Nor does a watch count from before a beat that shows others to have heard the node.
+//
+// After a flap, ARP can hide a live node for a second, so a silence must outlast that too. The
+// wait is waived if the watch that spans the silence is direct, a second direct watch backs it,
+// and no witness has had an answer on a side path.
 #pragma once
 
 #include <map>
@@ -51,6 +55,8 @@ class Evidence {
   [[nodiscard]] Findings weigh(Time now, const Bitmap& roster);
 
  private:
+  enum class Wait : uint8_t { kWithArp, kWaived };
+
   struct Word {
     Duration watch{};
     Time first_at = kNever;
@@ -58,6 +64,9 @@ class Evidence {
     Time until = Time::min();  // with `watched`, the last sample
     Duration watched{};
     bool awaits_retry = false;
+    bool direct = false;  // as in the last sample
+    bool close = false;
+    bool hidden = false;
 
     [[nodiscard]] Time since() const { return std::min(first_at, in_touch_at()); }
     [[nodiscard]] Time in_touch_at() const {
@@ -71,9 +80,14 @@ class Evidence {
 
   void forget_old(Time now);
   // When a silence that began at `since` will be long enough. kNever if the node has been heard.
-  [[nodiscard]] Time due(NodeId node, const File& file, Time since) const;
-  [[nodiscard]] bool shows_death(NodeId node, const File& file, uint32_t witnesses) const;
-  [[nodiscard]] Time beat_wanted(NodeId node, const File& file) const;
+  [[nodiscard]] Time due(NodeId node, const File& file, Time since, Wait wait) const;
+  [[nodiscard]] bool shows_death(NodeId node, const File& file, uint32_t witnesses,
+                                 Wait wait) const;
+  // When a beat can first complete a verdict with that wait; kNever if none can.
+  [[nodiscard]] Time beat_wanted(NodeId node, const File& file, Wait wait) const;
+  // The same for the shorter wait, unless a beat from then on has failed to complete it.
+  [[nodiscard]] Time next_beat_wanted(NodeId node, const File& file) const;
+  [[nodiscard]] static bool may_waive(const File& file);
   [[nodiscard]] bool is_unwatched(const File& file) const {
     return file.words.size() == 1 && file.words.contains(self_);
   }

@@ -9,6 +9,7 @@ namespace pset {
 struct Outage {
   NodeId node;
   Time at;
+  bool aside = false;  // it was silent on a side path too
 };
 
 }  // namespace pset

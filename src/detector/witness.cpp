@@ -58,11 +58,51 @@ void Witness::link_open(Time now, Address peer, Time acknowledged, Time sent, Du
   for (auto& [node, watch] : watches_) {
     if (watch.address != peer) continue;
     if (watch.told && acknowledged > watch.began) return heard(now, peer);
-    watch.ridden_through = std::min(missed, watch.began) + settings_.longest_silence();
-    watch.retry_failed |= sent >= watch.ridden_through && now >= sent + kAcknowledgementDelay;
-    watch.retry_failed |= now - overdue >= watch.ridden_through && overdue >= sampling();
+    watch.out_since = std::min(missed, watch.began);
+    watch.retry_failed |= sent >= ridden_through(watch) && now >= sent + kAcknowledgementDelay;
+    watch.retry_failed |= now - overdue >= ridden_through(watch) && overdue >= sampling();
     watch.retry_due = !watch.retry_failed;
   }
+}
+
+// If a hurried watch's retry gets through, its acknowledgement waits for ARP in the node's kernel,
+// and still comes before a verdict that keeps the wait.
+Time Witness::ridden_through(const Watch& watch) const {
+  if (watch.out_since == kNever) return kNever;
+  return watch.out_since + (watch.hurried ? settings_.ride_through() : settings_.longest_silence());
+}
+
+void Witness::refused(Time now, Address peer) {
+  for (auto& [node, watch] : watches_) {
+    if (watch.address != peer) continue;
+    watch.first_refused_at = std::min(watch.first_refused_at, now);
+    watch.refused_at = now;
+  }
+}
+
+// An answer there is no end of the outage: the node may be out of the job's reach for good. And a
+// kernel that is refusing probes answers there too, though its daemon is gone.
+void Witness::side_news(Time now, Address peer, SideNews news) {
+  for (auto& [node, watch] : watches_) {
+    if (watch.address != peer || watch.aside != Aside::kSilent) continue;
+    if (news == SideNews::kLost) watch.aside = Aside::kUnasked;
+    if (news == SideNews::kAnswered && now >= watch.refused_at + sampling())
+      watch.aside = Aside::kAnswered;
+  }
+}
+
+// Without a refusal at its beginning, a watch may have begun with a flap that is long over.
+bool Witness::is_refused_throughout(const Watch& watch) const {
+  return watch.first_refused_at < watch.began + sampling() && watch.refused_at >= beat_at_;
+}
+
+bool Witness::is_hidden(const Watch& watch) const {
+  return watch.aside == Aside::kAnswered && watch.first_refused_at >= watch.began + sampling();
+}
+
+bool Witness::is_silent_aside(NodeId node) const {
+  const auto watch = watches_.find(node);
+  return watch != watches_.end() && watch->second.aside == Aside::kSilent;
 }
 
 // A firewall that has only just begun is not known yet. Behind it, the end of an outage shows only
@@ -77,7 +117,7 @@ bool Witness::awaits_retry(Time now, const Watch& watch) const {
 // Nudges stand in for that retry. TCP sends only the first few, so they wait for a beat, which
 // shows that this daemon is not cut off itself.
 bool Witness::wants_nudge(Time now, const Watch& watch) const {
-  return beat_at_ >= watch.ridden_through && now < beat_at_ + 2 * sampling() &&
+  return beat_at_ >= ridden_through(watch) && now < beat_at_ + 2 * sampling() &&
          awaits_retry(now, watch);
 }
 
@@ -128,10 +168,14 @@ void Witness::contact(Time now) {
   }
 }
 
-void Witness::beat(Time now, Term term, Duration started) {
+void Witness::beat(Time now, Term term, Duration started, const Bitmap& accused) {
   beat_at_ = now;
   sample_ = {term, started};
-  for (auto& [node, watch] : watches_) watch.probe_at = now;
+  for (auto& [node, watch] : watches_) {
+    watch.probe_at = now;
+    watch.accused = accused.test(node) && !has_outlasted(now, watch);
+    watch.hurried |= watch.accused && now < watch.began + settings_.longest_silence();
+  }
 }
 
 // A node that is not named has been heard by others, and a later coordinator would not know. But a
@@ -170,13 +214,20 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
     if (taken && watch.told && watch.began <= beat_at_) {
       word.sample = taken;
       word.sample->watched = std::max(beat_at_ - watch.in_touch_at.value_or(beat_at_), Duration());
+      word.sample->direct = watch.aside == Aside::kSilent || is_refused_throughout(watch);
+      word.sample->close = watch.accused;
     }
+    word.hidden = is_hidden(watch);
     const bool due = now >= watch.probe_at;
     // Between a probe and the link's report there is no news of the retry.
     word.awaits_retry = due || watch.retry_failed ? awaits_retry(now, watch) : watch.told_of_retry;
     const bool first = due && !watch.told && now >= tell_at(watch);
-    if (word.sample || first || (watch.told && word.awaits_retry != watch.told_of_retry)) {
+    if (first && proofs_.is_proved(now, watch.address)) watch.aside = Aside::kSilent;
+    const bool has_news =
+        word.awaits_retry != watch.told_of_retry || word.hidden != watch.told_hidden;
+    if (word.sample || first || (watch.told && has_news)) {
       watch.told = true;
+      watch.told_hidden = word.hidden;
       watch.told_of_retry = word.awaits_retry;
       testimony.push_back(word);
     }
@@ -186,6 +237,9 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
 
 void Witness::send_probe(Time now, Watch& watch, std::vector<Address>& probes) {
   probes.push_back(watch.address);
+  // From then on the probes are too few to show every rest between two outages.
+  if (watch.aside == Aside::kSilent && has_outlasted(now, watch)) watch.aside = Aside::kUnasked;
+  if (watch.aside == Aside::kSilent) side_probes_.push_back(watch.address);
   const bool nudging = wants_nudge(now, watch);
   if (nudging) nudges_.push_back(watch.address);
   watch.retry_due = false;
@@ -205,7 +259,8 @@ void Witness::send_probe(Time now, Watch& watch, std::vector<Address>& probes) {
 bool Witness::is_at_an_end(Time now, const Watch& watch) const {
   const Duration age = now - watch.began;
   if (age < sampling()) return watch.alone;
-  return sample_ && age >= settings_.longest_silence() && !has_outlasted(now, watch);
+  return sample_ && (watch.accused || age >= settings_.longest_silence()) &&
+         !has_outlasted(now, watch);
 }
 
 // From then on, no verdict on this outage can be false.

@@ -15,16 +15,19 @@
 #include "agreement/membership.hpp"
 #include "agreement/patience.hpp"
 #include "detector/outage.hpp"
+#include "detector/side_proofs.hpp"
 #include "detector/walls.hpp"
 
 namespace pset {
 
 class Witness {
  public:
-  Witness(const Membership& membership, const Patience& patience)
+  // All must outlive it.
+  Witness(const Membership& membership, const Patience& patience, const SideProofs& proofs)
       : membership_(membership),
         patience_(patience),
         settings_(patience.settings()),
+        proofs_(proofs),
         walls_(patience) {}
 
   // Probes the node until it answers, unless that is under way or its kernel has lately answered.
@@ -33,6 +36,9 @@ class Witness {
   // A message has come from `peer`; its port has accepted a probe.
   void heard(Time now, Address peer);
   void accepted(Time now, Address peer);
+  // Its kernel has said that nothing listens.
+  void refused(Time now, Address peer);
+  void side_news(Time now, Address peer, SideNews news);
   // With each probe: when its kernel last acknowledged something on an open link, and when TCP last
   // sent or resent something there; and for how long the answer to a nudge is `overdue`.
   void link_open(Time now, Address peer, Time acknowledged, Time sent, Duration overdue);
@@ -43,13 +49,15 @@ class Witness {
   // Another daemon's routine beat has come. Call it before the beat raises new doubts.
   void contact(Time now);
   // Takes any routine beat, last of all. `started` is by its coordinator's clock.
-  void beat(Time now, Term term, Duration started);
+  void beat(Time now, Term term, Duration started, const Bitmap& accused);
   // Takes that beat's late nodes. Drops those whom others reach, or who no longer `matter`.
   void review(Time now, Term term, const Bitmap& late, const std::function<bool(NodeId)>& matters);
   void forget() { watches_.clear(); }
 
   // From when the node has left several probes unanswered; kNever if it is not in doubt.
   [[nodiscard]] Time silent_from(NodeId node) const;
+  // Whether it has been silent on a proved side path for all of that time.
+  [[nodiscard]] bool is_silent_aside(NodeId node) const;
   // The outages that have ended since the last call, for the daemon's log.
   [[nodiscard]] std::vector<std::string> take_notes() { return std::exchange(notes_, {}); }
 
@@ -59,9 +67,13 @@ class Witness {
   [[nodiscard]] std::vector<Address> take_pings() { return std::exchange(pings_, {}); }
   // The kernels to ask on a standby link, which no new firewall bars and TCP does not hold back.
   [[nodiscard]] std::vector<Address> take_nudges() { return std::exchange(nudges_, {}); }
+  [[nodiscard]] std::vector<Address> take_side_probes() { return std::exchange(side_probes_, {}); }
   [[nodiscard]] Time deadline() const;
 
  private:
+  // What a watch has found on the side path, which it asks from its first word on.
+  enum class Aside : uint8_t { kUnasked, kSilent, kAnswered };
+
   struct Watch {
     Address address;
     Time began;
@@ -72,16 +84,26 @@ class Witness {
     bool alone = false;
     bool refuted = false;  // by the last beat: others hear the node, and may until the next
     Time ping_at{};
-    Time ridden_through = kNever;  // an outage within the ride-through is well over by then
-    bool retry_due = false;        // as the link has said since the last probe
+    Time out_since = kNever;  // the outage had begun by then, as an open link has shown
+    bool retry_due = false;   // as the link has said since the last probe
     bool retry_failed = false;
     bool told_of_retry = false;  // by the last word
+    bool accused = false;        // by the last beat
+    bool hurried = false;        // a beat has accused the node before the end of the ARP wait
+    Aside aside = Aside::kUnasked;
+    bool told_hidden = false;  // by the last word
+    Time first_refused_at = kNever;
+    Time refused_at = Time::min();
   };
 
   void end(Time now, Address peer);
   // Nothing if the node is this one, or can't be probed.
   [[nodiscard]] std::optional<Address> address_of(NodeId node) const;
   void send_probe(Time now, Watch& watch, std::vector<Address>& probes);
+  // An outage within the ride-through is well over by then.
+  [[nodiscard]] Time ridden_through(const Watch& watch) const;
+  [[nodiscard]] bool is_refused_throughout(const Watch& watch) const;
+  [[nodiscard]] bool is_hidden(const Watch& watch) const;
   [[nodiscard]] bool awaits_retry(Time now, const Watch& watch) const;
   [[nodiscard]] bool wants_nudge(Time now, const Watch& watch) const;
   [[nodiscard]] bool is_at_an_end(Time now, const Watch& watch) const;
@@ -94,12 +116,14 @@ class Witness {
   const Membership& membership_;
   const Patience& patience_;
   const Settings& settings_;
+  const SideProofs& proofs_;
   Walls walls_;
   std::map<NodeId, Watch> watches_;
   std::map<Address, Time> spared_until_;
   std::vector<Testimony> ended_;
   std::vector<Address> pings_;
   std::vector<Address> nudges_;
+  std::vector<Address> side_probes_;
   std::vector<std::string> notes_;
   Term term_;
   Time term_since_{};

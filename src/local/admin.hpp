@@ -149,6 +149,7 @@ struct Status {
   uint64_t elections_won = 0;
   bool joining = false;
   uint32_t diskless = 0;
+  std::optional<ArpWaits> arp_waits;
 
   // ---- As committed ----
   Settings settings;
@@ -184,11 +185,11 @@ struct Status {
 
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
-              elections_won, joining, diskless, settings, roster_size, roster, epoch, live, spares,
-              held, drained, ended, awaited, absent, reserves, vacant_ranks, emptied, listed, seats,
-              since_in_touch, hindrance, voteless, unsure, end_nearby, next_run_shows, last_read,
-              input, stays_for_ranks, ending, supervised, slots_before, in_memory, world,
-              checkpoint, on_disk, keeper, standstill, deserted)
+              elections_won, joining, diskless, arp_waits, settings, roster_size, roster, epoch,
+              live, spares, held, drained, ended, awaited, absent, reserves, vacant_ranks, emptied,
+              listed, seats, since_in_touch, hindrance, voteless, unsure, end_nearby,
+              next_run_shows, last_read, input, stays_for_ranks, ending, supervised, slots_before,
+              in_memory, world, checkpoint, on_disk, keeper, standstill, deserted)
 };
 
 struct Failure {

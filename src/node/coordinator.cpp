@@ -74,6 +74,7 @@ std::optional<Confirmation> Coordinator::count(Time now, const Wave& wave, const
   }
   if (beat && beat->routine && quorum) {
     judge_.backed(now, Time(wave.started));
+    arp_survey_.count(beat->bulletin, tally);
     grantor_.count(wave, tally);
     scheduler_.count(now, Time(wave.started), tally.alive.count(),
                      judge_.silence().standing().count());
@@ -143,6 +144,7 @@ Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
     bulletin.wall_time = wall_time;
     bulletin.round_trip = replicator_.beat_time();
   }
+  if (routine && patience_.settings().with_arp({}) > Duration()) arp_survey_.add_to(bulletin);
   bulletin.turnout = turnout_;
   bulletin.voteless = voteless_;
   if (routine) bulletin.may_stop = std::exchange(may_stop_, {});

@@ -7,6 +7,7 @@
 #include "agreement/replicator.hpp"
 #include "detector/judge.hpp"
 #include "node/applier.hpp"
+#include "node/arp_survey.hpp"
 #include "node/lease_grantor.hpp"
 #include "node/lost_supervisors.hpp"
 #include "node/next_entry.hpp"
@@ -79,6 +80,7 @@ class Coordinator {
   Replicator replicator_;
   LeaseGrantor grantor_;
   Judge judge_;
+  ArpSurvey arp_survey_;
   std::optional<Planner> planner_;  // once the term's first entry is applied
   Upward inbox_;                    // waits for the planner
   NextEntry next_entry_;

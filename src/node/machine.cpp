@@ -55,7 +55,7 @@ Time Node::Machine::enter(Time real) {
   const Duration stall = clock_.advance(real, patience_.settings().beat_interval());
   patience_.tick(clock_.now());
   if (stall > Duration()) patience_.note_stall(stall);
-  if (stall > patience_.settings().ride_through() / 2) lookout_.forget();
+  if (stall > Duration()) lookout_.stalled(stall);
   freshness_.stalled(stall);
   return clock_.now();
 }
@@ -210,6 +210,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
       clock_lead_.note(wave.id, bulletin_, wall_time(), log_.membership().self());
       const bool heir = election_.is_heir(wave.origin, bulletin_.late);
       lookout_.beat(now, from, wave, heir);
+      voter_.note_arp_wait(lookout_.own_arp_wait(now));
       if (catch_up_.pulls_from(now) != Index()) lookout_.leave_coordinator_to_others();
       checkup_.beat(now, wave, heir);
       keepalive_.beat(now, from, wave.origin);
@@ -323,6 +324,8 @@ void Node::Machine::look_out(Time now) {
   }
   for (std::string& note : lookout_.take_notes()) effects_.notes.push_back(std::move(note));
   effects_.nudges = lookout_.take_nudges();
+  effects_.side_checks = lookout_.take_side_checks();
+  effects_.side_probes = lookout_.take_side_probes();
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
   if (keepalive_.misses_beats(now)) deny_lapse();
   for (const Address peer : keepalive_.take_pings(now, bulletin_)) {

@@ -38,7 +38,8 @@ NodeStatus Node::Machine::status(Time real) const {
           .elections_won = elections_won_,
           .init = founding_ ? founding_->fate() : std::nullopt,
           .diskless = founding_ ? founding_->diskless() : 0,
-          .joining = log_.membership().latest().seats() > log_.membership().committed().seats()};
+          .joining = log_.membership().latest().seats() > log_.membership().committed().seats(),
+          .arp_waits = lookout_.arp_waits()};
 }
 
 }  // namespace pset

@@ -28,7 +28,12 @@ void Node::probed(Time now, Address peer, Probed answer) {
     machine_->lookout_.accepted(running, peer);
     machine_->keepalive_.accepted(peer);
   }
+  if (answer == Probed::kRefused) machine_->lookout_.refused(running, peer);
   if (answer == Probed::kUnsent) machine_->lookout_.failed_to_probe(peer);
+}
+
+void Node::side_news(Time now, Address peer, SideNews news) {
+  machine_->lookout_.side_news(machine_->enter(now), peer, news);
 }
 
 void Node::link_open(Time now, Address peer, Duration acknowledged, Duration sent,

@@ -12,6 +12,7 @@
 
 #include "agreement/log.hpp"
 #include "agreement/roster.hpp"
+#include "base/arp.hpp"
 #include "base/lease.hpp"
 #include "base/prefetch.hpp"
 #include "directory/directory.hpp"
@@ -80,6 +81,8 @@ struct Effects {
   std::optional<Write> write;   // make it durable, then call write_finished(); one at a time
   std::vector<Address> probes;  // begin a TCP connection to each, and tell probed() what answers
   std::vector<Address> nudges;  // write to the idle standby link to each, if there is one
+  std::vector<Address> side_checks;  // try to prove the side path to each, and tell side_news()
+  std::vector<Address> side_probes;  // ask each on its side path, and tell side_news()
   std::optional<CompactionOrder> compact;  // carry it out elsewhere, then call compacted()
   std::optional<Restored> restored;        // it comes before `applied`
   // Committed entries, in order and each once from index 1 or a snapshot, all now in directory().
@@ -121,8 +124,9 @@ struct NodeStatus {
   uint64_t elections_won = 0;  // by this incarnation
   // The fate of this daemon's init(): nothing while it is under way.
   std::optional<Result<>> init;
-  uint32_t diskless = 0;  // of those that answered it
-  bool joining = false;   // its log adds a seat, and that is not committed yet
+  uint32_t diskless = 0;              // of those that answered it
+  bool joining = false;               // its log adds a seat, and that is not committed yet
+  std::optional<ArpWaits> arp_waits;  // as a coordinator last said
 };
 
 class Node {
@@ -138,6 +142,7 @@ class Node {
   // A hint that messages to or from `peer` may have been lost: a link broke or could not be made.
   void link_lost(Time now, Address peer);
   void probed(Time now, Address peer, Probed answer);
+  void side_news(Time now, Address peer, SideNews news);
   // With each probe: on an open link, the peer's kernel last acknowledged something so long ago,
   // and TCP last sent or resent something so long ago. The acknowledgement of a nudge is so long
   // `overdue`, or else that is 0.

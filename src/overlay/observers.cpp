@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/lists.hpp"
 #include "base/stride.hpp"
 
 namespace pset {
@@ -10,6 +11,7 @@ namespace {
 constexpr size_t kSteady = 2;
 constexpr size_t kShifting = 2;
 constexpr uint32_t kCandidates = 24;
+constexpr size_t kNeighboursOnASide = 2;
 
 // The seats a whole number of strides from `node`. The stride is unrelated to the ring's, so the
 // daemons below one dead relay have their observers all over the tree.
@@ -56,6 +58,23 @@ std::vector<NodeId> observed_by(const Roster& roster, const Bulletin& bulletin, 
 
 std::vector<NodeId> acquaintances_of(const Roster& roster, NodeId node) {
   return at_strides(roster, node, true);
+}
+
+std::vector<NodeId> side_peers_of(const Roster& roster, const Bitmap& late, NodeId node) {
+  std::vector<NodeId> peers = at_strides(roster, node, false);
+  std::erase_if(peers, [&](NodeId other) { return late.test(other); });
+  peers.resize(std::min(peers.size(), kSteady + kShifting));
+  const uint32_t seats = roster.seats();
+  for (const uint64_t stride : {1U, seats - 1}) {
+    size_t found = 0;
+    for (uint32_t step = 1; step < seats && found < kNeighboursOnASide; ++step) {
+      const NodeId other((node.value + step * stride) % seats);
+      if (!roster.voters().test(other) || late.test(other)) continue;
+      add_once(peers, other);
+      ++found;
+    }
+  }
+  return peers;
 }
 
 }  // namespace pset

@@ -22,4 +22,10 @@ namespace pset {
 // The two dozen daemons from which a node's observers are drawn, the likeliest first.
 [[nodiscard]] std::vector<NodeId> acquaintances_of(const Roster& roster, NodeId node);
 
+// The daemons to which `node` keeps side paths, none of them `late`. They are the next two seats on
+// either side, which are the likeliest to share its link, and four far ones that it would mostly
+// observe, which outlive the loss of its rack.
+[[nodiscard]] std::vector<NodeId> side_peers_of(const Roster& roster, const Bitmap& late,
+                                                NodeId node);
+
 }  // namespace pset

@@ -11,8 +11,7 @@
 #include <string>
 #include <unordered_map>
 
-#include "base/descriptor.hpp"
-#include "wire/stream.hpp"
+#include "wire/netlink.hpp"
 
 namespace pset {
 
@@ -30,12 +29,8 @@ class Carrier {
   [[nodiscard]] static bool loss_drops_neighbours();
 
  private:
-  void read_news();
-
-  Address self_;
-  std::function<void()> on_change_;
-  Descriptor news_;
-  Handle poll_;  // of news_, and so closed before it
+  mutable Routes routes_;
+  KernelNews news_;
   bool has_changed_ = false;
   mutable std::unordered_map<Address, std::string> interfaces_;  // by peer, since the last news
 };

@@ -8,6 +8,8 @@ namespace {
 // Poly1305 is quicker for each byte, but takes 1,400 instructions to start and finish.
 constexpr size_t kShortBodyBytes = 512;
 
+}  // namespace
+
 // What the handshake hashes under the same key begins with a byte below 6.
 Key key_for(std::string_view purpose, const Key& job_key) {
   start_sodium();
@@ -16,8 +18,6 @@ Key key_for(std::string_view purpose, const Key& job_key) {
                      job_key.bytes.data(), job_key.bytes.size());
   return key;
 }
-
-}  // namespace
 
 Digester::Digester(const Key& job_key)
     : short_key_(key_for("short digests", job_key)), long_key_(key_for("digests", job_key)) {}

@@ -14,6 +14,9 @@ namespace pset {
 
 using Digest = std::array<unsigned char, 16>;
 
+// A key of its own for each use of the job's key outside the links.
+[[nodiscard]] Key key_for(std::string_view purpose, const Key& job_key);
+
 class Digester {
  public:
   explicit Digester(const Key& job_key);

@@ -15,6 +15,11 @@ class Prober::Probe final : private Stream {
     reset_on_close();
   }
 
+  Probe(const Prober& prober, Address target, Time now, const sockaddr_in6& at)
+      : prober_(prober), target_(target), asked_(now), sent_(connect(prober.loop_, at) == 0) {
+    sent_ ? reset_on_close() : close();
+  }
+
   [[nodiscard]] bool sent() const { return sent_; }
   [[nodiscard]] Time deadline() const { return asked_ + prober_.limits_.patience; }
   [[nodiscard]] bool over(Time now) const { return closed() || now >= deadline(); }
@@ -42,10 +47,19 @@ Prober::Prober(uv_loop_t* loop, Address self, OnAnswer on_answer, const ProberLi
 
 Prober::~Prober() = default;
 
-bool Prober::probe(Time now, Address target) {
+void Prober::make_room(Time now) {
   if (probes_.size() >= limits_.probes) tick(now);
   if (probes_.size() >= limits_.probes) probes_.pop_front();
+}
+
+bool Prober::probe(Time now, Address target) {
+  make_room(now);
   return probes_.emplace_back(*this, target, now).sent();
+}
+
+bool Prober::probe(Time now, Address target, const sockaddr_in6& at) {
+  make_room(now);
+  return probes_.emplace_back(*this, target, now, at).sent();
 }
 
 void Prober::tick(Time now) {

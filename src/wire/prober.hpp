@@ -30,12 +30,16 @@ class Prober {
 
   // False if this process has no descriptor, port or memory for it.
   bool probe(Time now, Address target);
+  // The same, at another address of the target's. False if the probe did not leave, for any reason.
+  bool probe(Time now, Address target, const sockaddr_in6& at);
   // Gives up old probes. Call it no later than deadline().
   void tick(Time now);
   [[nodiscard]] Time deadline() const;
 
  private:
   class Probe;
+
+  void make_room(Time now);
 
   uv_loop_t* loop_;
   Address self_;

@@ -17,4 +17,8 @@ inline const sockaddr* generic(const sockaddr_in& address) {
   return reinterpret_cast<const sockaddr*>(&address);
 }
 
+inline const sockaddr* generic(const sockaddr_in6& address) {
+  return reinterpret_cast<const sockaddr*>(&address);
+}
+
 }  // namespace pset

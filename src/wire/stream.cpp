@@ -79,21 +79,33 @@ int Stream::accept(uv_stream_t* listener) {
   return error != 0 ? error : start_reading();
 }
 
-int Stream::connect(uv_loop_t* loop, Address from, Address to, int segment_bytes) {
+int Stream::open_socket(uv_loop_t* loop, int family) {
   handle_ = make_handle(loop, this, uv_tcp_init);
-  const int socket = ::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  const int socket = ::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (socket < 0) return uv_translate_sys_error(errno);
-  if (const int error = uv_tcp_open(&handle_->tcp, socket); error != 0) {
-    ::close(socket);
-    return error;
-  }
+  const int error = uv_tcp_open(&handle_->tcp, socket);
+  if (error != 0) ::close(socket);
+  return error;
+}
+
+int Stream::connect(uv_loop_t* loop, const sockaddr_in6& to) {
+  const int error = open_socket(loop, AF_INET6);
+  return error != 0 ? error : start_connecting(generic(to));
+}
+
+int Stream::connect(uv_loop_t* loop, Address from, Address to, int segment_bytes) {
+  if (const int error = open_socket(loop, AF_INET); error != 0) return error;
+  const int socket = descriptor();
   if (segment_bytes != 0) set_tcp_option(socket, TCP_MAXSEG, segment_bytes);
   // Leaves the choice of a port to connect(), which can give one port to many destinations.
   const int on = 1;
   ::setsockopt(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
   const sockaddr_in source = to_socket_address(make_address(ip_of(from), 0));
   if (const int error = uv_tcp_bind(&handle_->tcp, generic(source), 0); error != 0) return error;
+  return start_connecting(generic(to_socket_address(to)));
+}
 
+int Stream::start_connecting(const sockaddr* to) {
   const auto connected = [](uv_connect_t* request, int status) {
     const std::unique_ptr<uv_connect_t> owner(request);
     auto* stream = static_cast<Stream*>(request->handle->data);
@@ -102,8 +114,7 @@ int Stream::connect(uv_loop_t* loop, Address from, Address to, int segment_bytes
     status == 0 ? stream->on_connected() : stream->on_error(status);
   };
   auto* request = new uv_connect_t;
-  const int error =
-      uv_tcp_connect(request, &handle_->tcp, generic(to_socket_address(to)), connected);
+  const int error = uv_tcp_connect(request, &handle_->tcp, to, connected);
   if (error != 0) delete request;
   return error;
 }

@@ -61,6 +61,7 @@ class Stream {
   [[nodiscard]] int accept(uv_stream_t* listener);
   // `segment_bytes` limits the segments of both directions, unless it is 0.
   [[nodiscard]] int connect(uv_loop_t* loop, Address from, Address to, int segment_bytes = 0);
+  [[nodiscard]] int connect(uv_loop_t* loop, const sockaddr_in6& to);
   // Empties `bytes`. What the socket can't take now is kept and sent later.
   [[nodiscard]] int write(std::string& bytes);
   // The same, with `rest` behind them. The process must ignore SIGPIPE.
@@ -82,6 +83,8 @@ class Stream {
   virtual void on_error(int error) = 0;
 
  private:
+  [[nodiscard]] int open_socket(uv_loop_t* loop, int family);
+  [[nodiscard]] int start_connecting(const sockaddr* to);
   [[nodiscard]] int start_reading();
   [[nodiscard]] int write_later(std::string bytes, size_t offset);
 

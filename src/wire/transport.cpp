@@ -311,7 +311,7 @@ void Transport::follow_carrier(Time now) {
 // ---- Datagrams ----
 
 void Transport::send_datagram(Address to, std::string_view packet) {
-  if (!lacks_carrier(to) && datagrams_.send(to, packet)) ++counters_.copies_sent;
+  if (send_packet(to, packet)) ++counters_.copies_sent;
 }
 
 // A bad one is only counted: anybody can send it, and so can a link that has just been replaced.
@@ -325,7 +325,7 @@ void Transport::receive_datagram(std::string_view packet) {
     }
   }
   if (fate == kUsed) ++counters_.copies_used;
-  if (fate == kRefused) ++counters_.copies_refused;
+  if (fate == kRefused && !receiver_.on_packet(packet)) ++counters_.copies_refused;
 }
 
 // ---- Accepting ----

@@ -35,6 +35,8 @@ class Transport final : private Link::Owner {
     virtual void on_link_lost(Time now, Address peer) = 0;
     // Links that had lost their carrier have it again.
     virtual void on_carrier_returned() {}
+    // A packet on the UDP port that no link takes. False if it is of no other use either.
+    [[nodiscard]] virtual bool on_packet(std::string_view /*packet*/) { return false; }
     // The shortest rest between two outages that are each ridden out.
     [[nodiscard]] virtual Duration ride_through() const { return Duration::max(); }
     virtual void on_bad_input(Address from, const Error& error) = 0;
@@ -76,6 +78,10 @@ class Transport final : private Link::Owner {
   }
   // Nothing at all must be sent to such a peer: see Carrier.
   [[nodiscard]] bool lacks_carrier(Address peer) const { return carrier_.is_lost_towards(peer); }
+  // Sends from the UDP port, outside any link. False if the packet was dropped here.
+  bool send_packet(Address to, std::string_view packet) {
+    return !lacks_carrier(to) && datagrams_.send(to, packet);
+  }
   // Nothing without an open link.
   [[nodiscard]] std::optional<Link::Ages> link_ages(Address peer) const;
   // The segments that TCP has sent again, on all links so far. It asks the kernel about each link.

@@ -38,13 +38,18 @@ class Job:
     def dir(self, node):
         return self.cluster.folder / f"{self.prefix}{node}"
 
+    def prefix_of(self, node):
+        """The words before the command of that node's daemon."""
+        return []
+
     def spawn(self, node, *flags, listen=None):
         hosts = self.cluster.folder / f"hosts-{id(self)}-{node}"
         hosts.write_text(self.hosts)
         with open(self.cluster.folder / f"messages-{id(self)}-{node}", "a") as messages:
             self.daemons[node] = self.cluster.start(
-                [BIN / "psetd", "--dir", self.dir(node), "--listen", listen or host(node),
-                 "--hosts-file", hosts, "--key", self.cluster.folder / "key", *flags],
+                [*self.prefix_of(node), BIN / "psetd", "--dir", self.dir(node),
+                 "--listen", listen or host(node), "--hosts-file", hosts,
+                 "--key", self.cluster.folder / "key", *flags],
                 env=self.env, stderr=messages)
         return self.daemons[node]
 

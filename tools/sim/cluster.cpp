@@ -65,6 +65,15 @@ Network::CutId Cluster::cut(const Machines& from, const Machines& to, bool both_
   return cut;
 }
 
+void Cluster::flap(Machine machine, Duration length, const Machines& written_to,
+                   Duration unresolved_for) {
+  const Network::CutId pending = cut({machine}, written_to, false);
+  network_.let_side_paths_pass(pending);
+  timeline_.after(unresolved_for, [this, pending] { mend(pending); });
+  daemon(machine).side_paths().forget_neighbours();
+  timeline_.after(length, [this, lost = isolate({machine})] { mend(lost); });
+}
+
 void Cluster::mend(Network::CutId cut) {
   timeline_.trace("net", "cut {} is mended", cut);
   network_.mend(cut);

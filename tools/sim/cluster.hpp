@@ -24,7 +24,10 @@ struct Shape {
   bool reinstate = false;  // a retired node whose disk is emptied joins again
   size_t unwritten_bytes = kUnwrittenBytes;
   CompactionPolicy compaction;
-  bool shares_rosters = false;  // or else memory grows with the square of the nodes
+  bool has_arp = true;
+  uint32_t nodes_per_link = 0;       // so many machines in a row share a link; 0: none do
+  uint32_t no_link_local_every = 0;  // the last of so many in a row has no IPv6; 0: all have
+  bool shares_rosters = false;       // or else memory grows with the square of the nodes
   // Daemons share what they can, and nothing is checked that would cost each of them the whole job.
   bool giant = false;
 };
@@ -47,6 +50,9 @@ class Cluster {
 
   Network::CutId cut(const Machines& from, const Machines& to, bool both_ways = true);
   Network::CutId isolate(const Machines& side) { return cut(side, all_but(side)); }
+  // The machine loses its carrier for `length`. What it sends to the machines that it has
+  // `written_to` meanwhile is lost for `unresolved_for` in all, unless it goes by a side path.
+  void flap(Machine machine, Duration length, const Machines& written_to, Duration unresolved_for);
   void mend(Network::CutId cut);
   void mend_all();
 

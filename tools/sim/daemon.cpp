@@ -81,6 +81,7 @@ void Daemon::start() {
 
 void Daemon::crash(Exit how) {
   powered_ = powered_ && how == Exit::kKilled;
+  if (!powered_) side_paths_.forget_neighbours();
   if (!running()) return;
   timeline_.trace(name(), "{}", powered_ ? "stops" : "loses power");
   if (disk_.writing() && !disk_full_ && cluster_.random().chance(powered_ ? 0.7 : 0.2)) sync();
@@ -212,6 +213,8 @@ void Daemon::step() {
   for (Send& message : effects.sends) send(std::move(message));
   for (const Address address : effects.nudges) standbys_.nudge(machine_at(address));
   for (const Address address : effects.probes) probe(machine_at(address));
+  for (const Address address : effects.side_probes) side_paths_.probe(machine_at(address));
+  for (const Address address : effects.side_checks) side_paths_.check(machine_at(address));
   if (!giant) local_->after_flush(now(), effects);
   if (!giant) cluster_.leases().shown(timeline_.now(), machine_, clock_, node_->lease());
   if (effects.write) begin_write(std::move(*effects.write));

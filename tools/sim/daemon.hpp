@@ -9,6 +9,7 @@
 #include "sim/disk.hpp"
 #include "sim/local_links.hpp"
 #include "sim/network.hpp"
+#include "sim/side_paths.hpp"
 #include "sim/slow_link.hpp"
 #include "sim/standby_links.hpp"
 
@@ -89,6 +90,11 @@ class Daemon : private LogReader {
   [[nodiscard]] BootId boot() const;
   [[nodiscard]] Port port() const { return port_; }
   [[nodiscard]] SlowLink& link() { return link_; }
+  [[nodiscard]] SidePaths& side_paths() { return side_paths_; }
+  // Whether its kernel answers a probe of its link-local address.
+  [[nodiscard]] bool answers_knocks() const {
+    return powered_ && !firewall_ && port_ != Port::kDropping;
+  }
   [[nodiscard]] Disk& disk() { return disk_; }
   [[nodiscard]] const Clock& clock() const { return clock_; }
   [[nodiscard]] Time now() const;  // by this machine's clock
@@ -137,6 +143,7 @@ class Daemon : private LogReader {
   Disk disk_;
   Alarm alarm_;
   SlowLink link_;
+  SidePaths side_paths_{cluster_, machine_};
   Duration sync_time_;
   bool disk_full_ = false;
   bool disk_hung_ = false;

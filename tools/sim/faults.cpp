@@ -14,6 +14,7 @@ const Faults::Kind Faults::kKinds[] = {
     {"restart at once", &Faults::bounce, true},
     {"cut briefly", &Faults::blink_links, true},
     {"lose the carrier", &Faults::lose_carrier, true},
+    {"flap under loss", &Faults::flap_under_loss, true},
     {"lose a fifth", &Faults::lose_a_fifth, true},
     {"lie to probes", &Faults::lie_to_probes, true},
     {"limit the rate", &Faults::limit_rate, true},

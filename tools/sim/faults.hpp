@@ -106,6 +106,7 @@ class Faults {
   void bounce(const Machines& victims);
   void blink_links(const Machines& victims);
   void lose_carrier(const Machines& victims);
+  void flap_under_loss(const Machines& victims);
   void lose_a_fifth(const Machines& victims);
   void limit_rate(const Machines& victims);
   void lie_to_probes(const Machines& victims);

@@ -85,8 +85,10 @@ void Faults::blink(const Machines& victims, uint64_t times) {
 // repeats its ARP requests. Behind a gateway that is everybody.
 void Faults::lose_carrier(const Machines& victims) {
   const Machine machine = random_.pick(victims);
+  const Shape& shape = cluster_.shape();
   const Duration length = draw_up_to(ride_through());
-  const Duration unresolved_for = cluster_.shape().settings.with_arp(draw_up_to(length));
+  const Duration unresolved_for =
+      shape.has_arp ? shape.settings.with_arp(draw_up_to(length)) : Duration();
   if (!book(machine, std::max(length, unresolved_for))) {
     return later(booked_until_[machine] - cluster_.timeline().now(),
                  [this, machine] { lose_carrier({machine}); });
@@ -94,9 +96,13 @@ void Faults::lose_carrier(const Machines& victims) {
   Machines written_to = cluster_.all_but({machine});
   if (random_.chance(0.5))
     written_to = random_.sample(written_to, random_.between(0, written_to.size()));
-  later(unresolved_for,
-        [this, cut = cluster_.cut({machine}, written_to, false)] { cluster_.mend(cut); });
-  later(length, [this, cut = cluster_.isolate({machine})] { cluster_.mend(cut); });
+  cluster_.flap(machine, length, written_to, unresolved_for);
+}
+
+// The loss may begin just as the carrier returns, so that nobody has had time to notice it.
+void Faults::flap_under_loss(const Machines& victims) {
+  lose_carrier(victims);
+  later(draw_up_to(ride_through()), [=, this] { lose_a_fifth(victims); });
 }
 
 void Faults::lose_a_fifth(const Machines& /*victims*/) {

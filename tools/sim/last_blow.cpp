@@ -24,8 +24,14 @@ Duration patience_for_daemon(const Settings& settings, Port port) {
   return port == Port::kTardy ? settings.with_arp(wait) : wait;
 }
 
+// Whether every node has the side paths that a verdict needs to waive the ARP wait.
+bool has_side_paths(const Shape& shape) {
+  return !shape.has_arp || (shape.nodes_per_link == kMaxNodes && shape.no_link_local_every == 0);
+}
+
 // From the blow to the verdict. Unless the evidence is `clean`, a node's may need the slow way.
-Duration patience_for(Blow blow, const Settings& settings, bool clean, Port port) {
+Duration patience_for(Blow blow, const Shape& shape, bool clean, Port port) {
+  const Settings& settings = shape.settings;
   switch (blow) {
     case Blow::kCrash:
       return {};
@@ -33,6 +39,8 @@ Duration patience_for(Blow blow, const Settings& settings, bool clean, Port port
       return settings.process_timeout * 33 / 32 + settings.beat_interval();
     case Blow::kPowerOff:
     case Blow::kKillDaemon:
+      if (clean && (blow == Blow::kKillDaemon || has_side_paths(shape)))
+        return settings.ride_through();
       if (clean) return settings.longest_silence();
       [[fallthrough]];
     case Blow::kFreezeDaemon:
@@ -109,7 +117,7 @@ void strike_last_blow(Cluster& cluster, Population& population, Workload& worklo
   };
   // A hold that was long on its way ends the test.
   const auto over = [&] { return cluster.held() || !population.member(struck); };
-  const Duration limit = patience_for(blow, cluster.shape().settings, clean, daemon.port()) +
+  const Duration limit = patience_for(blow, cluster.shape(), clean, daemon.port()) +
                          slack_for(cluster.shape(), rested) +
                          (pivotal ? cluster.shape().settings.election_timeout : 0s);
   require(timeline.run_until(over, limit, 20ms),

@@ -23,8 +23,8 @@ void Network::set_weather(const Weather& weather) {
   has_had_stragglers_ |= weather.stragglers > 0;
 }
 
-std::optional<Duration> Network::delay(Machine from, Machine to) {
-  if (!passes(from, to) || random_.chance(weather_.loss)) return std::nullopt;
+std::optional<Duration> Network::delay(Machine from, Machine to, Path path) {
+  if (!passes(from, to, path) || random_.chance(weather_.loss)) return std::nullopt;
   for (const auto& [machine, share] : losses_) {
     if ((machine == from || machine == to) && random_.chance(share)) return std::nullopt;
   }
@@ -72,9 +72,10 @@ Duration Network::enqueue(Time now, Machine to, const std::function<size_t()>& b
   return free_at - now;
 }
 
-bool Network::passes(Machine from, Machine to) const {
+bool Network::passes(Machine from, Machine to, Path path) const {
   return std::ranges::none_of(cuts_, [&](const auto& numbered) {
     const Cut& cut = numbered.second;
+    if (cut.by_arp && path == Path::kAside) return false;
     return (has(cut.from, from) && has(cut.to, to)) ||
            (cut.both_ways && has(cut.from, to) && has(cut.to, from));
   });

@@ -33,6 +33,9 @@ struct Weather {
   double stragglers = 0;  // messages that take up to several seconds
 };
 
+// A side path passes what only a pending ARP request blocks.
+enum class Path : uint8_t { kUsual, kAside };
+
 class Network {
  public:
   using CutId = uint64_t;
@@ -42,14 +45,16 @@ class Network {
   void set_weather(const Weather& weather);
   [[nodiscard]] bool has_had_stragglers() const { return has_had_stragglers_; }
   // How long one copy of a message takes; nothing if it is lost.
-  [[nodiscard]] std::optional<Duration> delay(Machine from, Machine to);
+  [[nodiscard]] std::optional<Duration> delay(Machine from, Machine to, Path path = Path::kUsual);
   [[nodiscard]] bool repeats() { return random_.chance(weather_.repeats); }
 
   // Loses what `from` send to `to`, and with `both_ways` the reverse too. Cuts add up.
   CutId cut(const Machines& from, const Machines& to, bool both_ways);
+  // The cut stands for pending ARP requests.
+  void let_side_paths_pass(CutId cut) { cuts_.at(cut).by_arp = true; }
   void mend(CutId cut) { cuts_.erase(cut); }
   void mend_all();
-  [[nodiscard]] bool passes(Machine from, Machine to) const;
+  [[nodiscard]] bool passes(Machine from, Machine to, Path path = Path::kUsual) const;
 
   // The path to and from a narrow machine loses what carries log entries, as a wrong MTU does.
   void set_narrow(Machine machine, bool narrow);
@@ -71,6 +76,7 @@ class Network {
     std::vector<bool> from;
     std::vector<bool> to;
     bool both_ways = false;
+    bool by_arp = false;
   };
   struct Inlet {
     size_t rate = 0;

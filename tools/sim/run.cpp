@@ -46,6 +46,9 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
   if (random.chance(0.5)) shape.settings.retire_after = 1s;
   shape.reinstate = random.chance(0.5);
   if (random.chance(0.5)) shape.settings.arp_wait = kArpRetry;
+  shape.has_arp = random.chance(0.9);
+  shape.nodes_per_link = random.pick<uint32_t>({0, 3, 5, kMaxNodes, kMaxNodes, kMaxNodes});
+  shape.no_link_local_every = random.pick({0, 0, 0, 3});
   if (shape.nodes >= kLargeJob) {
     shape.compaction = {};  // a snapshot for each entry costs the square of the nodes
     shape.shares_rosters = true;

@@ -101,6 +101,20 @@ Json describe_unusable(const admin::Status& status) {
   return groups;
 }
 
+// Null until the coordinator has made its first survey, and in a job that has no ARP wait.
+Json describe_arp_waits(const admin::Status& status) {
+  if (!status.arp_waits) return nullptr;
+  Json groups = Json::array();
+  const auto add = [&](const Bitmap& nodes, const char* why) {
+    if (nodes.empty()) return;
+    groups.push_back(
+        {{"nodes", ranges_of(nodes)}, {"hosts", hosts_of(status.roster, nodes)}, {"why", why}});
+  };
+  add(status.arp_waits->no_link_local, "no IPv6 link-local address");
+  add(status.arp_waits->few_neighbours, "fewer than two neighbours have proved a way past ARP");
+  return groups;
+}
+
 Json describe_vacancies(const Reserves& reserves) {
   Json groups = Json::array();
   for (const VacantRanks& vacant : reserves.vacant) {
@@ -172,6 +186,11 @@ std::string render_nodes(const Json& job) {
     const std::string nodes = job[key];
     if (!nodes.empty()) text += line(key, named("node", nodes)) + render_hosts(hosts);
     if (nodes.empty() && key == "stragglers") text += line(key, "none");
+  }
+  for (const Json& group : job["arp_waits"]) {
+    text += line("ARP wait", fmt::format("kept by {}: {}", named("node", text_of(group["nodes"])),
+                                         text_of(group["why"]))) +
+            render_hosts(group["hosts"]);
   }
   if (job["held"]) text += line("held", "nobody is evicted for silence until pset release");
   return text;
@@ -281,6 +300,7 @@ Json describe_job(const Daemon& daemon) {
             {"absent", hosts_of(status.roster, status.absent)},
             {"drained", hosts_of(status.roster, status.drained)},
             {"retired", hosts_of(status.roster, retired)}}},
+          {"arp_waits", describe_arp_waits(status)},
           {"held", status.held},
           {"world", describe_world(status)},
           {"processes", status.live},

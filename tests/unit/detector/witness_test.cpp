@@ -14,14 +14,15 @@ TEST(Witness, ASilenceDoesNotCountFromABeatThatTheNodeMayHaveAnswered) {
   MemoryDisk disk;
   const Log log = disk.found(1, genesis(5));
   const Patience patience(log.genesis().settings);
-  Witness witness(log.membership(), patience);
+  const SideProofs proofs(log.genesis().settings);
+  Witness witness(log.membership(), patience, proofs);
   std::vector<Address> probes;
   std::vector<Testimony> words;
   const auto beat = [&](Duration at, Term term) {
     witness.flush(kStart + at, probes, words);
     witness.review(kStart + at, term, {}, [](NodeId) { return true; });
     witness.contact(kStart + at);
-    witness.beat(kStart + at, term, at);
+    witness.beat(kStart + at, term, at, {});
   };
   beat(0ms, Term(1));
   witness.doubt(kStart + 25ms, NodeId(2), true);

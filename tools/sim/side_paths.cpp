@@ -1,0 +1,91 @@
+#include "sim/side_paths.hpp"
+
+#include "sim/cluster.hpp"
+
+namespace pset::sim {
+namespace {
+
+constexpr Duration kProbePatience = 300ms;
+
+}  // namespace
+
+bool SidePaths::has_link_local() const {
+  const uint32_t every = cluster_.shape().no_link_local_every;
+  return every == 0 || self_ % every != every - 1;
+}
+
+Timeline::Action SidePaths::telling(Machine peer, SideNews news) {
+  Daemon& daemon = cluster_.daemon(self_);
+  return [&daemon, peer, news, asker = daemon.incarnation()] {
+    if (daemon.incarnation() != asker) return;
+    daemon.post(
+        [&daemon, peer, news] { daemon.node().side_news(daemon.now(), address_of(peer), news); });
+  };
+}
+
+void SidePaths::travel(Machine from, Machine to, Timeline::Action arrive) {
+  if (const auto delay = cluster_.network().delay(from, to, Path::kAside))
+    cluster_.timeline().after(*delay, std::move(arrive));
+}
+
+bool SidePaths::is_resolved(Machine peer) const {
+  const auto entry = resolved_at_.find(peer);
+  return entry != resolved_at_.end() && cluster_.timeline().now() >= entry->second;
+}
+
+Duration SidePaths::resolve(Machine peer) {
+  Network& network = cluster_.network();
+  const Time now = cluster_.timeline().now();
+  if (!resolved_at_.contains(peer)) {
+    const auto there = network.delay(self_, peer, Path::kAside);
+    const auto back = network.delay(peer, self_, Path::kAside);
+    resolved_at_[peer] = now + (there && back ? *there + *back : kArpRetry);
+  }
+  return std::max(resolved_at_[peer] - now, Duration());
+}
+
+// A check is played as one round trip to the peer's daemon, which must find its port honest.
+void SidePaths::check(Machine peer) {
+  const Shape& shape = cluster_.shape();
+  const uint32_t per_link = shape.nodes_per_link;
+  Daemon& other = cluster_.daemon(peer);
+  if (shape.has_arp) {
+    if (per_link == 0 || self_ / per_link != peer / per_link) return;
+    if (!has_link_local()) return telling(peer, SideNews::kNoAddress)();
+    if (!other.side_paths().has_link_local() || !other.answers_knocks()) return;
+  }
+  const auto there = cluster_.network().delay(self_, peer);
+  const auto back = cluster_.network().delay(peer, self_);
+  if (!there || !back || !other.awake()) return;
+  resolved_at_[peer] = other.side_paths().resolved_at_[self_] = cluster_.timeline().now();
+  cluster_.timeline().after(*there + *back, telling(peer, SideNews::kProved));
+  cluster_.timeline().after(*there, other.side_paths().telling(self_, SideNews::kVouched));
+}
+
+void SidePaths::probe(Machine peer) {
+  if (!cluster_.shape().has_arp) return;
+  const bool leaves = is_resolved(peer);
+  cluster_.timeline().trace(cluster_.daemon(self_).name(), "{} n{} aside",
+                            leaves ? "probes" : "can't probe", peer);
+  if (!leaves) return telling(peer, SideNews::kLost)();
+  call(peer);
+  knock(peer);
+}
+
+void SidePaths::call(Machine peer) {
+  travel(self_, peer, [this, peer, tell = telling(peer, SideNews::kAnswered)] {
+    cluster_.daemon(peer).post([this, peer, tell] { travel(peer, self_, tell); });
+  });
+}
+
+void SidePaths::knock(Machine peer) {
+  travel(self_, peer, [this, peer, tell = telling(peer, SideNews::kAnswered)] {
+    Daemon& other = cluster_.daemon(peer);
+    if (!other.answers_knocks()) return;
+    const Duration wait = other.side_paths().resolve(self_);
+    if (wait < kProbePatience)
+      cluster_.timeline().after(wait, [this, peer, tell] { travel(peer, self_, tell); });
+  });
+}
+
+}  // namespace pset::sim
