@@ -13,18 +13,27 @@ std::vector<std::string> sets_with(const View& view, ProcessId process) {
   return names;
 }
 
+std::set<std::string> sets_on(const Directory& directory, NodeId node) {
+  std::set<std::string> names;
+  for (const ProcessId process : directory.live_processes_on(node)) {
+    for (std::string& name : sets_with(directory.view(), process)) names.insert(std::move(name));
+  }
+  return names;
+}
+
 }  // namespace
 
 Judge::Judge(const Membership& membership, const Directory& directory, Patience& patience,
              Term term, Time now)
     : membership_(membership),
-      settings_(patience.settings()),
       directory_(directory),
       elected_at_(now),
       silence_(patience.settings(), patience, now),
       evidence_(membership.self().value_or(NodeId()), term, silence_, patience),
       burst_(patience.settings(),
-             [&directory](ProcessId process) { return sets_with(directory.view(), process); }) {}
+             [&directory](ProcessId process) { return sets_with(directory.view(), process); }),
+      lost_nodes_(patience.settings(), {std::bind_front(sets_on, std::cref(directory)),
+                                        std::bind_front(&Judge::matters, this)}) {}
 
 bool Judge::is_spared(Cause cause) const {
   const bool for_silence =
@@ -42,11 +51,7 @@ void Judge::beat(Time now, bool has_quorum) {
   silence_.beat(now, membership_.committed().voters(), has_quorum);
   lapses_ = silence_.lapses([&](NodeId node) { return matters(node); });
   shift_ += lapses_.empty() ? 1 : 8;
-  accused_ = {};
-  if (is_spared(Cause::kNodeSilent)) return;
-  evidence_.accused(now).for_each([&](NodeId node) {
-    if (matters(node)) accused_.set(node);
-  });
+  accused_ = is_spared(Cause::kNodeSilent) ? Bitmap() : that_matter(evidence_.accused(now));
 }
 
 void Judge::backed(Time now, Time started) {
@@ -74,17 +79,26 @@ std::optional<Verdicts> Judge::take_verdicts(Time now) {
   Evidence::Findings findings = evidence_.weigh(now, membership_.committed().voters());
   beat_after_ = findings.beat_after;
   weigh_at_ = findings.next_at;
-  std::vector<NodeId> dead;
-  bool suspects = false;
-  if (!is_spared(Cause::kNodeSilent)) {
-    findings.dead.merge(silence_.broken());
-    findings.dead.for_each([&](NodeId node) {
-      if (matters(node)) dead.push_back(node);
-    });
-    (findings.suspects - findings.dead).for_each([&](NodeId node) { suspects |= matters(node); });
-    suspects |= is_rack_failing(now, dead, findings.doubted);
-  }
-  return release(now, std::move(dead), suspects);
+  if (is_spared(Cause::kNodeSilent)) return release(now, {}, false);
+  findings.dead.merge(silence_.broken());
+  const LostNodes::Signs signs{.dead = that_matter(findings.dead),
+                               .suspects = that_matter(findings.suspects - findings.dead),
+                               .doubted = std::move(findings.doubted)};
+  auto [ready, next_at] = lost_nodes_.sort(now, membership_.committed(), signs);
+  weigh_at_ = std::min(weigh_at_, next_at);
+  if (!ready.empty()) return release(now, std::move(ready), false);
+  // Those that wait go along with any other deaths, or at the burst's limit.
+  std::vector<NodeId> waiting;
+  signs.dead.for_each([&](NodeId node) { waiting.push_back(node); });
+  return release(now, std::move(waiting), !signs.dead.empty() || !signs.suspects.empty());
+}
+
+Bitmap Judge::that_matter(const Bitmap& nodes) const {
+  Bitmap kept;
+  nodes.for_each([&](NodeId node) {
+    if (matters(node)) kept.set(node);
+  });
+  return kept;
 }
 
 std::optional<Verdicts> Judge::take_deaths(Time now) { return release(now, {}, true); }
@@ -100,45 +114,6 @@ std::optional<Verdicts> Judge::release(Time now, std::vector<NodeId> nodes, bool
         std::max(verdicts.silence, verdicts.since - std::max(unheard_since, elected_at_));
   }
   return verdicts;
-}
-
-// A rack loses power over seconds, which is further than witnesses see ahead. So from a rack's
-// second death on, more are expected while any of its nodes is in doubt, and until it has been
-// quiet: after only two, for half the time. Among deaths all over the job, those are chance.
-bool Judge::is_rack_failing(Time now, const std::vector<NodeId>& dead, const Bitmap& doubted) {
-  const Settings& settings = settings_;
-  std::erase_if(found_at_, [&](const auto& found) {
-    return now >= found.second + settings.burst_limit && std::ranges::count(dead, found.first) == 0;
-  });
-  for (const NodeId node : dead) found_at_.try_emplace(node, now);
-  if (dead.empty() || found_at_.size() < 2) return false;
-
-  const Roster& roster = membership_.committed();
-  struct Toll {
-    uint32_t deaths = 0;
-    Time last = Time::min();
-  };
-  std::map<std::string_view, Toll> tolls;
-  for (const auto& [node, time] : found_at_) {
-    Toll& toll = tolls[roster.host(node).rack];
-    ++toll.deaths;
-    toll.last = std::max(toll.last, time);
-  }
-  std::erase_if(tolls, [&](const auto& toll) {
-    const uint32_t deaths = toll.second.deaths;
-    return toll.first.empty() || deaths < 2 || 2 * deaths <= found_at_.size();
-  });
-  bool failing = false;
-  if (tolls.empty()) return failing;
-  roster.voters().for_each([&](NodeId node) {
-    const auto toll = tolls.find(roster.host(node).rack);
-    if (toll == tolls.end() || found_at_.contains(node) || !matters(node)) return;
-    const auto [deaths, last] = toll->second;
-    const Time quiet_at = last + settings.burst_quiet / (deaths == 2 ? 2 : 1);
-    if (now < quiet_at) weigh_at_ = std::min(weigh_at_, quiet_at);
-    failing |= now < quiet_at || doubted.test(node);
-  });
-  return failing;
 }
 
 }  // namespace pset

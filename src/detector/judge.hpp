@@ -1,7 +1,6 @@
 // The one place that decides whether a death is published, and when. It lives for one term.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +8,7 @@
 #include "agreement/membership.hpp"
 #include "detector/burst.hpp"
 #include "detector/evidence.hpp"
+#include "detector/lost_nodes.hpp"
 #include "detector/silence.hpp"
 #include "directory/directory.hpp"
 
@@ -63,23 +63,21 @@ class Judge {
   [[nodiscard]] std::optional<Verdicts> release(Time now, std::vector<NodeId> nodes, bool suspects);
   [[nodiscard]] bool is_spared(Cause cause) const;
   [[nodiscard]] bool matters(NodeId node) const { return directory_.has_live_processes(node); }
-  [[nodiscard]] bool is_rack_failing(Time now, const std::vector<NodeId>& dead,
-                                     const Bitmap& doubted);
+  [[nodiscard]] Bitmap that_matter(const Bitmap& nodes) const;
 
   const Membership& membership_;
-  const Settings& settings_;
   const Directory& directory_;
   Time elected_at_;
   Silence silence_;
   Evidence evidence_;
   Burst burst_;
+  LostNodes lost_nodes_;
   Time beat_after_ = Time::min();
   Time weigh_at_ = kNever;
   std::vector<Lapse> lapses_;
   Bitmap accused_;  // by the last routine beat
   bool held_ = false;
-  uint32_t shift_ = 0;               // in eighths
-  std::map<NodeId, Time> found_at_;  // the nodes that have lately been found dead
+  uint32_t shift_ = 0;  // in eighths
 };
 
 }  // namespace pset
