@@ -16,17 +16,18 @@ constexpr uint64_t kShareOfRoom = 4;
 
 }  // namespace
 
-Result<> deposit(const Identity& self, Address peer, const Store& store, const Part& part,
-                 Version left, int stop) {
-  const Store::Entry entry = store.find(part);
-  if (!entry.checksum) return fail(PSET_NOT_FOUND, "there is no sound copy");
-  const Deposit offered{part, entry.roles, store.committed(), left};
+Result<std::optional<Checksum>> deposit(const Identity& self, Address peer, const Store& store,
+                                        const Deposit& offered, int stop) {
+  const std::optional<Checksum> known = store.find(offered.part).checksum;
+  // Only the world that has just sealed a part can vouch for one that has no checksum.
+  if (!known && !offered.is_running) return fail(PSET_NOT_FOUND, "there is no sound copy");
   return call(self, peer, offered, stop).and_then([&](Link link) {
-    return link.receive_as<Demand>().and_then([&](Demand demand) -> Result<> {
-      if (demand.held) return {};
-      if (!demand.wanted) return fail(PSET_CONFLICT, "it has a world, or no room");
-      return deliver_folder(link, store.path_of(part), entry.checksum).map([](Checksum) {});
-    });
+    return link.receive_as<Demand>().and_then(
+        [&](Demand demand) -> Result<std::optional<Checksum>> {
+          if (demand.held) return std::nullopt;
+          if (!demand.wanted) return fail(PSET_CONFLICT, "it has a world, or no room");
+          return deliver_folder(link, store.path_of(offered.part), known);
+        });
   });
 }
 
@@ -43,13 +44,9 @@ bool Deposits::is_open_to(const Deposit& offered) {
 }
 
 void Deposits::serve(Link& link, const Deposit& offered) {
-  const std::lock_guard turn(turn_);
   const Part& part = offered.part;
-  const Holdings holdings = store_.holdings();
-  const bool held = holdings.contains(part) && holdings.at(part);
-  const bool wanted = !held && is_open_to(offered) &&
-                      (!holdings.contains(part) || discard(part, offered)) &&
-                      make_room_for(offered);
+  const bool held = store_.find(part).checksum.has_value();
+  const bool wanted = !held && is_open_to(offered) && make_room_for(offered);
   if (!link.send(encode(Demand{held, wanted})) || !wanted) return;
   const fs::path draft = store_.new_draft();
   const Result<> taken =
@@ -67,7 +64,9 @@ bool Deposits::make_room_for(const Deposit& offered) {
   store_.note_committed(offered.committed);
   uint64_t bytes = limit_bytes_;
   for (const auto& [part, checksum] : store_.holdings()) {
-    if (part.id < offered.committed && !discard(part, offered)) return false;
+    const bool is_dropped = offered.is_running && part.rank == offered.part.rank && part.id < id &&
+                            part.id != offered.committed;
+    if ((part.id < offered.committed || is_dropped) && !discard(part, offered)) return false;
     if (part.id == id) bytes += store_.find(part).footprint;
   }
   return id >= store_.committed() && bytes <= std::max(kPartsPerSlot * slots_ * limit_bytes_,
@@ -91,6 +90,8 @@ Result<> Deposits::install(const fs::path& draft, const Deposit& offered, Store:
   const Part& part = offered.part;
   const std::lock_guard lock(mutex_);
   if (!is_open_to(offered)) return fail(PSET_SUPERSEDED, "a world has begun");
+  if (store_.find(part).checksum) return {};  // two launchers have given it at once
+  std::ignore = discard(part, offered);       // a damaged copy, if there is one
   if (::rename(draft.c_str(), store_.path_of(part).c_str()) != 0) return fail_errno("keep a copy");
   store_.add(part, std::move(entry));
   return {};

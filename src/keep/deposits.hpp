@@ -1,4 +1,5 @@
-// Parts that a leaving launcher gives to one that stays, while there is no world to fetch them.
+// Parts that a launcher keeps while it is in no world. They come from one that is leaving, while
+// there is no world to fetch them, or from a world that has no second node.
 #pragma once
 
 #include "keep/store.hpp"
@@ -6,9 +7,11 @@
 
 namespace pset::keep {
 
-// Succeeds if `peer` has the part afterwards. `left` is as in a Deposit, and `stop` as for a Link.
-[[nodiscard]] Result<> deposit(const Identity& self, Address peer, const Store& store,
-                               const Part& part, Version left, int stop);
+// Succeeds if `peer` has the part afterwards, and gives its checksum if it was sent. `stop` is as
+// for a Link.
+[[nodiscard]] Result<std::optional<Checksum>> deposit(const Identity& self, Address peer,
+                                                      const Store& store, const Deposit& offered,
+                                                      int stop);
 
 // The side that stays. Any thread may call any method.
 class Deposits {
@@ -31,7 +34,6 @@ class Deposits {
   Store& store_;
   const uint32_t slots_;
   const uint64_t limit_bytes_;
-  std::mutex turn_;             // one deposit at a time, so that no two count on the same room
   std::recursive_mutex mutex_;  // for the next, and the changes of the store that it allows
   std::optional<Version> world_;
 };

@@ -64,7 +64,7 @@ struct GiveWay {  // to a spare, if there is one
 };
 struct Copy {  // transferred()
   Part part;
-  std::optional<Address> to;  // without one, only read it
+  std::optional<Address> to;  // none if the world has only this node: see SpareBuddy
   // Our last, for the receiver to learn() first: it may still hold what that frees.
   std::optional<Message> verdict;
 };

@@ -113,7 +113,8 @@ void Machine::verified(const Part& part, const Result<Checksum>& checksum) {
 
 void Machine::give_inventory() {
   phase_ = Phase::kListing;
-  Inventory inventory{world_.address, world_.rack, to_runs(world_.ranks), recalled_};
+  Inventory inventory{world_.address, world_.rack, to_runs(world_.ranks),
+                      recalled_,      {},          world_.slots};
   for (const auto& [part, checksum] : holdings_) append(inventory.held, part.rank);
   effects_.emplace_back(Give{encode(inventory)});
 }
@@ -171,8 +172,8 @@ void Machine::agree(const std::vector<std::string_view>& parts) {
 // The world's first round gives every part two copies again.
 void Machine::restore(CheckpointId id) {
   for (auto& [rank, state] : ranks_) {
-    const bool copied =
-        !placement_.buddy || std::ranges::count(placement_.holders[rank], *placement_.buddy) > 0;
+    const std::optional<Address> buddy = buddy_of(rank);
+    const bool copied = buddy && std::ranges::count(placement_.holders[rank], *buddy) > 0;
     state.open = {id, copied ? Transfer::State::kOver : Transfer::State::kWaiting};
   }
   if (!placement_.parent) {
@@ -269,6 +270,11 @@ std::string Machine::explain_wait() const {
   return "a rank on another node has not sealed or copied it";
 }
 
+std::optional<Address> Machine::buddy_of(uint32_t rank) const {
+  const auto found = placement_.buddies.find(rank);
+  return found == placement_.buddies.end() ? std::nullopt : std::optional(found->second);
+}
+
 void Machine::start_transfers() {
   size_t running = 0;
   std::vector<std::pair<uint32_t, Transfer*>> due;
@@ -284,7 +290,7 @@ void Machine::start_transfers() {
   for (const auto& [rank, transfer] : due) {
     if (running++ >= streams_for(world_.slots)) return;
     transfer->state = Transfer::State::kRunning;
-    effects_.emplace_back(Copy{{transfer->id, rank}, placement_.buddy, verdict_});
+    effects_.emplace_back(Copy{{transfer->id, rank}, buddy_of(rank), verdict_});
   }
 }
 

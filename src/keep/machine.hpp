@@ -5,8 +5,8 @@
 //   is dropped until a newer checkpoint is committed or the world has given it up.
 // - A world restores the log's last checkpoint for all of its ranks or for none. Two fences settle
 //   that: one for what each node holds, and one for whether each has fetched what it lacked.
-// - A node then copies those of its ranks' parts that its buddy lacks. The ranks start after one
-//   try, and what has failed is tried again for as long as that checkpoint is the last.
+// - A node then copies those of its ranks' parts that their buddies lack. The ranks start after
+//   one try, and what has failed is tried again for as long as that checkpoint is the last.
 // - Checkpoints are settled one at a time, in rounds. Each node reports its subtree's oldest
 //   unsettled checkpoint, and the root's verdict comes back down.
 // - A round that fails is followed by a roll call, which waits for no seal. It finds the highest
@@ -124,6 +124,7 @@ class Machine {
   void start_ranks();
   void serve_call(uint32_t rank, Rank& state);
   void skip(const Part& part);
+  [[nodiscard]] std::optional<Address> buddy_of(uint32_t rank) const;
   void start_transfers();
   void repaired(std::optional<Transfer>& repair, const Result<Checksum>& checksum);
   [[nodiscard]] std::optional<Message> subtree_report() const;

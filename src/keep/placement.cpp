@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "keep/buddies.hpp"
+
 namespace pset::keep {
 namespace {
 
@@ -43,19 +45,24 @@ Placement place(std::vector<Inventory> nodes, const std::vector<uint32_t>& ranks
   find_last(nodes, ranks, size, placement);
 
   const size_t count = nodes.size();
-  size_t self = position_of(ranks.front(), nodes);
+  const size_t self = position_of(ranks.front(), nodes);
   if (self > 0) placement.parent = nodes[(self - 1) / kFanout].address;
   for (size_t child = self * kFanout + 1; child <= (self + 1) * kFanout && child < count; ++child) {
     placement.children.push_back(nodes[child].address);
   }
   if (count == 1) return placement;
 
-  // Half way round a ring on which each rack's nodes stand together.
-  std::ranges::stable_sort(nodes, {}, &Inventory::rack);
-  self = position_of(ranks.front(), nodes);
-  placement.buddy = nodes[(self + count / 2) % count].address;
-  const Inventory& guest = nodes[(self + count - count / 2) % count];
-  for_each_number(guest.ranks, [&](uint32_t rank) { placement.guests.insert(rank); });
+  std::vector<Holder> holders;
+  holders.reserve(count);
+  for (const Inventory& node : nodes) {
+    const bool counts = placement.last && node.last && node.last->id == placement.last->id;
+    holders.push_back({node.rack, node.slots, node.ranks, counts ? node.held : Runs()});
+  }
+  const std::vector<uint32_t> buddies = choose_buddies(holders, size);
+  for (const uint32_t rank : ranks) placement.buddies[rank] = nodes[buddies[rank]].address;
+  for (uint32_t rank = 0; rank < size; ++rank) {
+    if (buddies[rank] == self) placement.guests.insert(rank);
+  }
   return placement;
 }
 

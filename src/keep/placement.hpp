@@ -21,8 +21,9 @@ struct Inventory {
   Runs ranks;                            // that it runs, rising
   std::optional<MemoryCheckpoint> last;  // as its daemon has it
   Runs held;                             // the ranks of `last` of which it has a sound copy
+  uint32_t slots = 0;
   [[nodiscard]] bool valid() const { return !ranks.empty(); }
-  PSET_FIELDS(address, rack, ranks, last, held)
+  PSET_FIELDS(address, rack, ranks, last, held, slots)
 };
 
 struct Placement {
@@ -30,10 +31,9 @@ struct Placement {
   std::optional<Address> parent;
   std::vector<Address> children;
 
-  // Each node is the buddy of exactly one other, which bounds its memory. A buddy is in another
-  // rack, unless one rack has most of the nodes. A world of one node has none.
-  std::optional<Address> buddy;
-  std::set<uint32_t> guests;  // the ranks of the node whose buddy we are
+  // The buddy of each of our ranks, as in buddies.hpp. In a world of one node there is none.
+  std::map<uint32_t, Address> buddies;
+  std::set<uint32_t> guests;  // the ranks whose buddy we are
 
   std::optional<MemoryCheckpoint> last;  // to restore
   std::string loss;                      // why it can't be, whoever has it

@@ -11,6 +11,7 @@
 #include "keep/folder.hpp"
 #include "keep/machine.hpp"
 #include "keep/service.hpp"
+#include "keep/spare_buddy.hpp"
 #include "keep/store.hpp"
 #include "keep/transfer.hpp"
 #include "local/admin.hpp"
@@ -94,7 +95,7 @@ class Runner {
   void watch_neighbour(Address peer);
   [[nodiscard]] Result<Link> call(Address peer, const Request& request) const;
   [[nodiscard]] Result<Checksum> get(const Fetch& fetch);
-  [[nodiscard]] Result<Checksum> put(const Copy& copy, std::optional<Checksum> known) const;
+  [[nodiscard]] Result<Checksum> put(const Copy& copy, std::optional<Checksum> known);
   [[nodiscard]] Result<Checksum> receive(Link& link, const Put& put);
 
   // As in Intake.
@@ -107,6 +108,7 @@ class Runner {
   const Cast cast_;
   const SetName set_;
   const std::filesystem::path homes_;
+  SpareBuddy spare_buddy_{settings_, store_, set_.version};
   Descriptor ranks_;  // it listens
   Descriptor bell_;
   std::optional<CheckpointId> restored_;  // it is set before ready_

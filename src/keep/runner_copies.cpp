@@ -99,9 +99,13 @@ Result<Checksum> Runner::get(const Fetch& fetch) {
   });
 }
 
-Result<Checksum> Runner::put(const Copy& copy, std::optional<Checksum> known) const {
+Result<Checksum> Runner::put(const Copy& copy, std::optional<Checksum> known) {
   const fs::path folder = store_.path_of(copy.part);
-  if (!copy.to) return checksum_folder(folder);
+  if (!copy.to) {
+    const SpareBuddy::Outcome outcome = spare_buddy_.copy(copy.part, threads_.stop_descriptor());
+    if (!outcome.complaint.empty()) step([&] { on(Say{outcome.complaint}); });
+    return outcome.checksum;
+  }
   const Put request{set_.version, copy.part, copy.verdict, store_.find(copy.part).roles};
   return naming(*copy.to, call(*copy.to, request).and_then([&](Link link) {
     return deliver_folder(link, folder, known);

@@ -40,7 +40,9 @@ struct Deposit {
   std::vector<Role> roles;
   CheckpointId committed;  // as in the caller's Store
   Version left;            // no world up to this one can go on
-  PSET_FIELDS(part, roles, committed, left)
+  // It is from a running world, which has dropped the rank's older parts but for `committed`.
+  bool is_running = false;
+  PSET_FIELDS(part, roles, committed, left, is_running)
 };
 
 // From a launcher that is receiving this part, and has a stream to spare. It goes on to order

@@ -59,11 +59,20 @@ def mark(job, node, state):
     return file
 
 
+def commit_without_spares(job, spares, *numbers):
+    """A world of one node would give a spare a copy."""
+    full = [mark(job, node, "full") for node in spares]
+    for number in numbers:
+        job.commit(number)
+    for file in full:
+        file.unlink()
+
+
 @pytest.mark.parametrize("nodes, drained", [(1, "0"), (3, "1-2")])
-def test_drained_nodes_serve_their_copies(start_job, nodes, drained):
-    job = start_job("--nodes", nodes, "--spare-nodes", 2)
+def test_drained_nodes_serve_their_copies(start_job, preload, nodes, drained):
+    job = start_job("--nodes", nodes, "--spare-nodes", 2, **preload(NO_ROOM))
     job.await_spares(12 // nodes)
-    job.commit(10)
+    commit_without_spares(job, (nodes, nodes + 1), 10)
     job.cluster.json("drain", drained)
     assert job.next_world() == restored(10)
 
@@ -197,7 +206,7 @@ def test_a_seal_that_is_never_committed_leaves_time_for_the_handover(start_job):
 def test_a_handover_outlasts_trouble_with_the_daemons(start_job, preload, trouble):
     job = start_job("--nodes", 1, "--spare-nodes", 2, "--grace", "10m", **preload(NO_ROOM))
     job.await_spares(12)
-    job.commit(10)
+    commit_without_spares(job, (1, 2), 10)
     slow = [mark(job, node, "slow") for node in (1, 2)]
     os.kill(leaving := job.world.launcher_pid(0), signal.SIGTERM)
     eventually(lambda: any(file.read_text() for file in slow))
@@ -249,8 +258,7 @@ def test_a_later_commit_on_disk_wins_though_the_daemon_was_slow_at_the_seal(star
 def test_a_launcher_whose_daemon_has_gone_hands_over_the_last_copies(start_job, preload):
     job = start_job("--nodes", 1, "--spare-nodes", 2, "--grace", "10m", **preload(NO_ROOM))
     job.await_spares(12)
-    job.commit(9)
-    job.commit(10)
+    commit_without_spares(job, (1, 2), 9, 10)
     slow = [mark(job, node, "slow") for node in (1, 2)]
     leaving = job.world.launcher_pid(0)
     job.cluster.kill_daemon(0)

@@ -103,6 +103,7 @@ TEST(KeepSimulation, ANodesCostsDoNotGrowWith40000Ranks) {
   EXPECT_GE(tally.commits, 2);
   EXPECT_EQ(tally.restores, 1);
   EXPECT_EQ(tally.fetches, 80);
+  EXPECT_LE(tally.copies_again, 4 * 80);
   EXPECT_LE(tally.most_parts, 4 * 80);
   EXPECT_LE(tally.most_given_bytes, 64);
   EXPECT_LE(tally.most_messages, (kFanout + 2) * (tally.commits + 1));

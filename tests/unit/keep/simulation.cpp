@@ -174,6 +174,7 @@ Result<Checksum> Simulation::carry(uint32_t from, uint32_t to, const Part& part)
   if (full.contains(to) && to != from) return fail(PSET_SYSTEM_ERROR, "its memory is full");
   require(receiver.wants(version_, part), "a needed part was refused");
   nodes_[to].memory[part] = bytes;
+  nodes_[to].found_damaged.erase(part);
   holders_[part].insert(to);
   receiver.received(part, bytes);
   return bytes;
@@ -190,7 +191,11 @@ void Simulation::on(uint32_t node, const Give& give) {
 }
 
 void Simulation::on(uint32_t node, const Verify& verify) {
-  const Checksum bytes = nodes_[node].memory.at(verify.part);
+  // As in a launcher, a guest's bytes are not read until they are sent.
+  const Machine& holder = *nodes_[node].machine;
+  const Checksum read = nodes_[node].memory.at(verify.part);
+  const bool is_own = std::ranges::binary_search(holder.world().ranks, verify.part.rank);
+  const Checksum bytes = is_own ? read : holder.checksum_of(verify.part).value_or(read);
   tell(node, [=](Machine& machine) { machine.verified(verify.part, bytes); });
 }
 
@@ -199,6 +204,7 @@ void Simulation::on(uint32_t node, const Fetch& fetch) {
   tell(node, [=, this](Machine& machine) {
     const std::map<Part, Checksum>& memory = nodes_[fetch.from.value].memory;
     const bool sound = memory.contains(fetch.part) && memory.at(fetch.part) == bytes_of(fetch.part);
+    if (!sound) nodes_[fetch.from.value].found_damaged.insert(fetch.part);
     machine.transferred(fetch.part, sound ? carry(fetch.from.value, node, fetch.part)
                                           : fail(PSET_NOT_FOUND, "it has no sound copy"));
   });
@@ -216,7 +222,7 @@ void Simulation::on(uint32_t node, const Ask& ask) {
   const Node& asked = nodes_[ask.peer.value];
   Result<Runs> held;
   for (const auto& [part, bytes] : asked.memory) {
-    if (part.id == ask.id) append(*held, part.rank);
+    if (part.id == ask.id && !asked.found_damaged.contains(part)) append(*held, part.rank);
   }
   if (!asked.alive || flakes()) held = fail(PSET_UNREACHABLE, "it does not answer");
   tell(node, [=](Machine& machine) { machine.answered(ask.peer, held); });
@@ -230,6 +236,7 @@ void Simulation::on(uint32_t node, const GiveWay& /*give_way*/) {
 }
 
 void Simulation::on(uint32_t node, const Copy& copy) {
+  if (copy.part.id.version < version_) ++tally_.copies_again;
   tell(node, [=, this](Machine& machine) {
     const uint32_t to = copy.to.value_or(Address(node)).value;
     if (copy.verdict) nodes_[to].machine->learn(*copy.verdict);

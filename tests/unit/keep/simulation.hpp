@@ -24,6 +24,7 @@ class Simulation {
     uint64_t losses = 0;
     uint64_t restores = 0;
     uint64_t fetches = 0;
+    uint64_t copies_again = 0;  // of a checkpoint that an earlier world has sealed
     uint64_t skips = 0;
     uint64_t swaps = 0;
     size_t most_given_bytes = 0;  // by one node to one fence
@@ -57,6 +58,7 @@ class Simulation {
   struct Node {
     std::string rack;
     std::map<Part, Checksum> memory;
+    std::set<Part> found_damaged;  // in sending them, so it lists them no more
     std::unique_ptr<Machine> machine;
     size_t fences = 0;
     size_t messages = 0;

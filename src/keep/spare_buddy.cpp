@@ -1,0 +1,73 @@
+#include "keep/spare_buddy.hpp"
+
+#include "base/address.hpp"
+#include "keep/deposits.hpp"
+#include "local/admin.hpp"
+#include "wire/stream.hpp"
+
+namespace pset::keep {
+namespace {
+
+// A silent spare holds a copy up for 10 s, so one that has failed is not soon tried again.
+constexpr Duration kRest = std::chrono::minutes(1);
+constexpr int kMostSparesTried = 2;  // for one part
+
+// Another rack counts most, and then that the spare has our files already.
+std::vector<Address> spares_in(const admin::Status& status, const Settings& settings,
+                               std::optional<Address> present) {
+  std::vector<std::tuple<bool, bool, Address>> ranked;
+  for (uint32_t node = 0; node < status.roster.size(); ++node) {
+    const admin::Seat& seat = status.roster[node];
+    if (seat.launched && seat.keeper && seat.keeper != settings.identity.address &&
+        !status.drained.test(NodeId(node))) {
+      ranked.emplace_back(seat.host.rack == settings.rack, seat.keeper != present, *seat.keeper);
+    }
+  }
+  std::ranges::stable_sort(
+      ranked, {}, [](const auto& one) { return std::pair(std::get<0>(one), std::get<1>(one)); });
+  std::vector<Address> spares(ranked.size());
+  std::ranges::transform(ranked, spares.begin(), [](const auto& one) { return std::get<2>(one); });
+  return spares;
+}
+
+}  // namespace
+
+SpareBuddy::Outcome SpareBuddy::copy(const Part& part, int stop) {
+  const Store::Entry entry = store_.find(part);
+  const Deposit offered{part, entry.roles, store_.committed(), Version(world_.value - 1), true};
+  std::optional<Checksum> checksum = entry.checksum;
+  std::string complaint;
+  for (int tried = 0; tried < kMostSparesTried; ++tried) {
+    const std::optional<Address> spare = choose(part.id);
+    if (!spare) break;
+    store_.note_peer(part, *spare);
+    const auto given = deposit(settings_.identity, *spare, store_, offered, stop);
+    if (given && *given) checksum = *given;
+    if (given || is_damage(given.error())) break;
+    if (give_up(*spare)) {
+      complaint = fmt::format("the spare at {} has no second copy of checkpoint {} in memory: {}",
+                              to_string(*spare), part.id.number, given.error().message);
+    }
+  }
+  return {checksum ? *checksum : checksum_folder(store_.path_of(part)), complaint};
+}
+
+// Spares come and go, so they are listed anew for each checkpoint.
+std::optional<Address> SpareBuddy::choose(CheckpointId id) {
+  const std::lock_guard lock(mutex_);
+  const auto best = [&] { return spares_.empty() ? std::nullopt : std::optional(spares_.front()); };
+  if (std::exchange(listed_for_, id) != id) {
+    const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
+    if (status) spares_ = spares_in(*status, settings_, best());
+  }
+  std::erase_if(given_up_, [](const auto& one) { return one.second <= current_time(); });
+  std::erase_if(spares_, [&](Address spare) { return given_up_.contains(spare); });
+  return best();
+}
+
+bool SpareBuddy::give_up(Address spare) {
+  const std::lock_guard lock(mutex_);
+  return given_up_.emplace(spare, current_time() + kRest).second;
+}
+
+}  // namespace pset::keep
