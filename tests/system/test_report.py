@@ -45,6 +45,9 @@ def test_a_recovery_takes_time_and_each_fault_undoes_a_parents_work(cluster):
     faults = report(cluster)[0]["faults"]
     assert [fault["recovery_ms"] >= 5 for fault in faults] == [True, True]
     assert [fault["lost_ms"] >= 300 for fault in faults] == [True, True]
+    summary, page = report(cluster)
+    assert summary["shares"]["redone"] > 0 and summary["shares"]["restarting"] > 0
+    assert "Checkpoints of ocean" in page and "checkpoint 10" in page
 
 
 def commit_and_report(job, fault):

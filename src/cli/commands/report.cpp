@@ -58,6 +58,7 @@ Json summarize(const Chronicle& story, const std::string& file) {
                       {"checkpoint", fault.lost ? Json(fault.lost->checkpoint) : Json()},
                       {"lost_ms", fault.lost ? milliseconds(fault.lost->time) : Json()}});
   }
+  const TimeShares shares = story.time_shares();
   return {{"file", file},
           {"job", to_text(story.job)},
           {"whole", story.gap.empty() ? Json(story.problems.empty()) : Json()},
@@ -68,6 +69,11 @@ Json summarize(const Chronicle& story, const std::string& file) {
           {"nodes", story.nodes.size()},
           {"versions", story.versions},
           {"meetings", story.meetings},
+          {"shares",
+           {{"useful", shares.useful},
+            {"redone", shares.redone},
+            {"restarting", shares.restarting},
+            {"down", shares.down}}},
           {"faults", std::move(faults)}};
 }
 

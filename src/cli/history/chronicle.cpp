@@ -74,6 +74,7 @@ class Chronicler {
         work_.advance(event.time, *event.change, view());
         return recoveries_.advance(event.time, *event.change, replay_.directory().view());
       case EventKind::kValue:
+        note_commit(event);
         outage_of_.reset();  // it ended at some unknown time before this checkpoint
         return work_.advance(event.time, *event.change, view());
       case EventKind::kExit:
@@ -105,6 +106,14 @@ class Chronicler {
     story_.milestones.push_back({event.time, replay_.headline(event) + name_asker(event.by, host)});
   }
 
+  void note_commit(const Event& event) {
+    if (const auto& kept = event.change->kept)
+      story_.commits[kept->set.name].push_back({event.time, kept->value});
+    const auto& sealed = event.change->in_memory;
+    if (sealed && sealed->fate == MemoryCheckpoint::Fate::kCommitted)
+      story_.commits[sealed->world.name].push_back({event.time, sealed->id.number, true});
+  }
+
   // A coordinator that has itself just started was elected after a power cut or the like. The log
   // can't tell when that struck, so no work is known to have been done since its last entry.
   void note_restarts(const Event& event) {
@@ -113,6 +122,7 @@ class Chronicler {
     const auto [from, to] = std::exchange(unheard_, {});
     if (to <= from) return;
     work_.stand_still(from, to);
+    story_.down += to - from;
     story_.milestones.push_back(
         {event.time, "the daemons were down for up to " + rough_duration(to - from)});
   }
@@ -387,6 +397,33 @@ std::optional<double> Chronicle::share_of_faults() const {
   if (total == Duration() || last <= begin) return std::nullopt;
   total += lost_work().value_or(Duration()) - planned_loss.value_or(Duration());
   return std::chrono::duration<double>(total) / (last - begin);
+}
+
+TimeShares Chronicle::time_shares() const {
+  if (last <= begin) return {};
+  std::vector<std::pair<Duration, Duration>> spans;
+  for (const Fault& fault : faults) {
+    const Duration from = fault.time - fault.before_verdict();
+    const Duration taken = std::max(fault.recovery.taken, fault.outage.value_or(Duration()));
+    spans.emplace_back(from, fault.recovery.pending() ? last : std::min(from + taken, last));
+  }
+  std::ranges::sort(spans);
+  Duration restarting{};
+  for (Duration counted_until = begin; const auto& [from, to] : spans) {
+    restarting += std::max(to - std::max(from, counted_until), Duration());
+    counted_until = std::max(counted_until, to);
+  }
+  TimeShares shares;
+  const auto take = [&](Duration time) {
+    const double share =
+        std::min(std::chrono::duration<double>(time) / (last - begin), shares.useful);
+    shares.useful -= share;
+    return share;
+  };
+  shares.down = take(down);
+  shares.restarting = take(restarting);
+  shares.redone = take(lost_work().value_or(Duration()));
+  return shares;
 }
 
 Chronicle read_chronicle(const std::filesystem::path& dir) {

@@ -37,6 +37,20 @@ struct Milestone {
   std::string what;
 };
 
+struct Commit {
+  Duration time{};
+  int64_t checkpoint = 0;
+  bool is_in_memory = false;  // or else the program has it on disk
+};
+
+// What a run's time went on. The four parts add up to 1.
+struct TimeShares {
+  double useful = 1;
+  double redone = 0;
+  double restarting = 0;
+  double down = 0;
+};
+
 struct SetStory {
   std::vector<std::pair<Version, Duration>> times;
   uint32_t size = 0;  // of the last
@@ -68,7 +82,9 @@ struct Chronicle {
   std::vector<std::string> problems;  // why the job is not whole at the log's end, if it is not
   std::optional<NodeId> coordinator;  // the last
   std::vector<Fault> faults;
-  std::optional<Duration> planned_loss;  // work that drains and their like undid
+  std::optional<Duration> planned_loss;                // work that drains and their like undid
+  Duration down{};                                     // for up to so long the daemons were down
+  std::map<std::string, std::vector<Commit>> commits;  // by set, in order
   std::vector<Milestone> milestones;
   std::map<std::string, SetStory> sets;
   std::vector<NodeStory> nodes;  // by NodeId
@@ -82,6 +98,8 @@ struct Chronicle {
   [[nodiscard]] std::optional<Duration> lost_work() const;
   // The part of the run that went on outages, and on the work that their faults undid.
   [[nodiscard]] std::optional<double> share_of_faults() const;
+  // Faults whose recoveries overlap count once. Work that nothing shows to be lost is useful.
+  [[nodiscard]] TimeShares time_shares() const;
 };
 
 [[nodiscard]] Chronicle read_chronicle(const std::filesystem::path& dir);

@@ -25,7 +25,8 @@ p { margin: 4px 0 10px; color: #566173 }
 .figures b { display: block; font-size: 20px; color: #1c2430 }
 svg { width: 100%; font-size: 12px } line { stroke: #dfe4ec } .note { fill: #566173 }
 .fault { fill: #c62828 } .recovery { fill: #00796b } .version { fill: #3566c4 }
-.milestone { fill: #566173 }
+.milestone { fill: #566173 } polyline { fill: none; stroke: #3566c4; stroke-width: 1.5 }
+.memory { fill: #fff; stroke: #3566c4 }
 .racks div { font-size: 10px; color: #566173 } .racks .hit { color: #c62828; font-weight: bold }
 .racks span { display: grid; gap: 1px; grid-template-columns: repeat(var(--columns), 9px) }
 .legend { gap: 16px; margin-bottom: 10px } .legend i { display: inline-block; margin-right: 5px }
@@ -229,6 +230,7 @@ std::string render_tables(const Chronicle& story) {
 
 std::string render_page(const Chronicle& story) {
   return kHead + render_heading(story) + render_verdict(story) + render_figures(story) +
+         render_progress(story) +
          "<h2>Timeline</h2>\n<p>Recovery runs from a fault's first sign until the sets that lost a "
          "member are whole and have met again, and replaced ranks' leases are over. "
          "Lost work counts from the last committed checkpoint. Point at a mark or a node "

@@ -116,19 +116,9 @@ class Timeline {
     }
   }
 
-  // The shortest round step that gives at most ten ticks.
-  [[nodiscard]] Duration tick_step() const {
-    using namespace std::chrono_literals;
-    for (const Duration step : std::initializer_list<Duration>{
-             1ms, 5ms, 20ms, 100ms, 500ms, 1s, 2s, 5s, 10s, 30s, 1min, 5min, 15min, 1h, 3h, 12h}) {
-      if (span_ / step <= 10) return step;
-    }
-    return 24h * (span_ / 240h + 1);
-  }
-
   [[nodiscard]] std::string axis() const {
     std::string ticks;
-    for (Duration at{}; at <= span_; at += tick_step()) {
+    for (const Duration at : axis_ticks(span_)) {
       ticks += fmt::format(R"(<line x1="{0}" x2="{0}" y1="0" y2="{1}"/>)"
                            R"(<text class="note" x="{0}" y="{2}" text-anchor="middle">{3}</text>)",
                            x_of(at), top_ + 4, top_ + 18, rough_duration(at));
@@ -142,7 +132,23 @@ class Timeline {
   std::string lanes_;
 };
 
+// The shortest round step that gives at most ten ticks.
+Duration tick_step(Duration span) {
+  using namespace std::chrono_literals;
+  for (const Duration step : std::initializer_list<Duration>{
+           1ms, 5ms, 20ms, 100ms, 500ms, 1s, 2s, 5s, 10s, 30s, 1min, 5min, 15min, 1h, 3h, 12h}) {
+    if (span / step <= 10) return step;
+  }
+  return 24h * (span / 240h + 1);
+}
+
 }  // namespace
+
+std::vector<Duration> axis_ticks(Duration span) {
+  std::vector<Duration> ticks;
+  for (Duration at{}; at <= span; at += tick_step(span)) ticks.push_back(at);
+  return ticks;
+}
 
 std::string render_timeline(const Chronicle& story) { return Timeline(story).render(); }
 
