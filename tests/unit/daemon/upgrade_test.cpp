@@ -143,5 +143,19 @@ TEST_F(Upgrade, FromASnapshotOfFormat6) {
   expect_the_job_of_format_6();
 }
 
+// By psetd at commit a15317f, in a launched world that lost a node between its 60 checkpoints. It
+// must never be remade.
+TEST_F(Upgrade, FromFormat7) {
+  replay("format_7_log.bin", make_address(0x7f8ec001, 29946));
+  const Directory& directory = node_->directory();
+  EXPECT_EQ(expand(must(node_->history({"ocean", Version(1)}))->members.runs()),
+            std::vector<uint32_t>({1, 2, 3, 4}));
+  EXPECT_EQ(expand(must(node_->history({"ocean", Version(2)}))->members.runs()),
+            std::vector<uint32_t>({1, 2, 9, 10}));
+  EXPECT_EQ(directory.world().set, (SetName{"coupled", Version(2)}));
+  EXPECT_EQ(directory.committed_value("coupled"), 60);
+  EXPECT_EQ(directory.processes().departure(ProcessId(3)), Cause::kNodeSilent);
+}
+
 }  // namespace
 }  // namespace pset
