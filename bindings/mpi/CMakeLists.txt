@@ -3,8 +3,8 @@ add_library(pset_mpi STATIC abort.cpp api.cpp blueprint.cpp buffered.cpp chains.
                             connections.cpp creation.cpp derived.cpp failures.cpp
                             file_locks.cpp files.cpp fortran_waits.cpp freed.cpp generation.cpp groups.cpp
                             idup_tags.cpp launcher.cpp links.cpp open_mpi.cpp partitioned.cpp
-                            polling_for.cpp probed.cpp start.cpp transfers.cpp waits.cpp watcher.cpp
-                            windows.cpp
+                            polling_for.cpp probed.cpp sigterm.cpp start.cpp transfers.cpp waits.cpp
+                            watcher.cpp windows.cpp
                             ${PROJECT_SOURCE_DIR}/src/inject/mpi_fixes/context_ids.cpp)
 add_library(pset::mpi ALIAS pset_mpi)
 target_include_directories(pset_mpi PUBLIC include PRIVATE ${PROJECT_SOURCE_DIR}/src)

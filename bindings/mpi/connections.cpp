@@ -156,13 +156,18 @@ void doubt_mute_connections(Clock::time_point excused_until, Timeout limit) {
   }
 }
 
-void break_connections_silent_after(Clock::time_point in_touch_since) {
+void break_connections_silent_after(Clock::time_point in_touch_since,
+                                    Clock::time_point excused_until) {
   const std::scoped_lock lock(mutex);
   const Clock::time_point now = Clock::now();
   for (const auto& [rank, connections] : by_rank) {
     for (Connection* connection : connections) {
-      if (unanswered_tries(connection) >= kSilentTries &&
-          now - Timeout(state_of(connection).tcpi_last_ack_recv) > in_touch_since)
+      if (unanswered_tries(connection) < kSilentTries) continue;
+      const tcp_info info = state_of(connection);
+      const Clock::time_point answered = now - Timeout(info.tcpi_last_ack_recv);
+      const Clock::time_point tried = now - Timeout(info.tcpi_last_data_sent);
+      const bool has_failed_since = tried > excused_until && now - tried >= kTimeToAnswer;
+      if (answered > in_touch_since && (answered > excused_until || has_failed_since))
         doubts[connection] = {kSilentTries - 1, now};
     }
   }

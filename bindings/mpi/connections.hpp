@@ -33,8 +33,10 @@ void doubt_silent_connections(const std::vector<int>& members);
 // times a second.
 void doubt_mute_connections(Clock::time_point excused_until, Timeout limit);
 // For when a send over such a connection keeps us from the meeting: this node has been in touch
-// since then, and no member has been evicted. One that has fallen silent since is broken.
-void break_connections_silent_after(Clock::time_point in_touch_since);
+// since then, and no member has been evicted. One that has fallen silent since is broken. If
+// it was silent by `excused_until`, as under a hold, a later try must have gone unanswered too.
+void break_connections_silent_after(Clock::time_point in_touch_since,
+                                    Clock::time_point excused_until);
 // Makes the peers of such connections dead to this process. Call it a few times a second.
 void fail_silent_connections();
 

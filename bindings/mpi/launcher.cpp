@@ -2,20 +2,18 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <semaphore.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstdlib>
 #include <mutex>
-#include <thread>
 #include <utility>
 
 #include "local/keep_folders.hpp"
 #include "refusal.hpp"
+#include "sigterm.hpp"
 
 namespace pset::mpi {
 namespace {
@@ -47,42 +45,6 @@ bool is_launchers(const std::string& set) {
   return launched != nullptr && set == launched;
 }
 
-sem_t terminated;
-pid_t rank_pid = 0;  // a child after fork is no member
-
-// The launcher kills it at the end of the grace.
-void stay_for_savers() {
-  if (!board->is_leaving || ::getpid() != rank_pid) return;
-  board->ranks[position].is_done = true;
-  std::fflush(nullptr);
-  while (!board->may_go) ::usleep(10'000);
-}
-
-void die_of_sigterm() {
-  std::signal(SIGTERM, SIG_DFL);
-  ::kill(::getpid(), SIGTERM);
-}
-
-// A rank without a handler works on meanwhile, so it still answers those that save.
-void put_off_death() {
-  rank_pid = ::getpid();
-  std::atexit(stay_for_savers);
-  struct sigaction action {};
-  ::sigaction(SIGTERM, nullptr, &action);
-  if (action.sa_handler != SIG_DFL) return;
-  ::sem_init(&terminated, 0, 0);
-  std::thread([] {
-    while (::sem_wait(&terminated) != 0) continue;
-    // A scheduler may signal the launcher last.
-    for (int looks = 0; looks < 100 && !board->is_leaving; ++looks) ::usleep(10'000);
-    stay_for_savers();
-    die_of_sigterm();
-  }).detach();
-  std::signal(SIGTERM, [](int /*signal*/) {
-    ::getpid() == rank_pid ? void(::sem_post(&terminated)) : die_of_sigterm();
-  });
-}
-
 }  // namespace
 
 void join_launcher() {
@@ -91,7 +53,7 @@ void join_launcher() {
   is_board_shared = board != nullptr;
   if (!is_board_shared) board = static_cast<RankBoard*>(std::calloc(1, sizeof(RankBoard)));
   board->ranks[position].rebuilds = 2;
-  if (is_board_shared) put_off_death();
+  if (is_board_shared) put_off_death(*board, board->ranks[position]);
   if (const char* const name = std::getenv("PMIX_SERVER_TMPDIR"))
     folder = ::open(name, O_PATH | O_CLOEXEC);
 }
@@ -137,6 +99,8 @@ std::optional<Timeout> silence_limit() {
   const Timeout limit(board->silence_limit_ms.load());
   return limit == Timeout() ? std::nullopt : std::optional(limit);
 }
+
+bool are_evictions_held() { return board->is_held; }
 
 void report_moving_transfer() { board->ranks[position].rebuilds += 2; }
 

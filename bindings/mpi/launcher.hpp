@@ -30,9 +30,12 @@ class Whereabouts {
   HeldPlace* place_ = nullptr;
 };
 
-// For how long a connection to a member may go unanswered. Nothing while evictions are held.
+// For how long a connection to a member may go unanswered. Nothing if the launcher is hidden.
 std::optional<Timeout> silence_limit();
-// The rank can't come to its rebuild yet, since a transfer that it waits for is still moving.
+// By `pset hold`, under which a member may be silent for any time.
+bool are_evictions_held();
+// The rank can't come to its rebuild yet, since a transfer that it waits for is still moving, or
+// may yet move at TCP's next try.
 void report_moving_transfer();
 // Whether the node's files in /dev/shm have been removed since this rank began.
 bool has_lost_files();

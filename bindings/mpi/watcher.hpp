@@ -6,6 +6,7 @@
 //
 // A send to a rank that has been evicted ends when the launcher reports that rank as dead.
 // While the program is outside MPI, this thread also moves the messages that it has left behind.
+// It also ends a rank whose death of SIGTERM was put off.
 #pragma once
 
 #include <mutex>
@@ -13,6 +14,7 @@
 
 #include "generation.hpp"
 #include "pset.hpp"
+#include "standstill.hpp"
 
 namespace pset::mpi {
 
@@ -36,7 +38,7 @@ class Watcher {
  private:
   void run(const std::stop_token& stop);
   void look();
-  void look_for_mute_peers();
+  void note_interruptions(pset_state state);
   // Returns the milliseconds until it is due again.
   int move_messages();
   bool is_change_only_foretold();
@@ -51,12 +53,11 @@ class Watcher {
   std::shared_ptr<Generation> generation_;  // empty once released
   std::optional<Clock::time_point> revoked_;
   Clock::time_point moved_at_;
-  Clock::duration standstill_{};
+  Standstill standstill_;
   bool is_change_agreed_ = false;
   bool has_same_members_ = false;  // the version that it made
   Clock::time_point in_touch_since_;
-  Clock::time_point excused_until_;  // by an outage, a hold or a pause of this process
-  Clock::time_point looked_at_;
+  Clock::time_point looked_at_ = Clock::now();
   uint64_t pieces_ = 0;  // as last seen
   std::jthread thread_;  // last, so that it stops before the rest goes
 };

@@ -69,6 +69,10 @@ void add_directory(admin::Status& status, const Directory& directory) {
   status.ended = directory.concluded();
   if (!status.ended) status.ending = directory.ended();
   status.supervised = directory.job_status().awaited();
+  status.supervised.for_each([&](NodeId awaited) {
+    if (directory.job_status().stake_of(awaited) == Stake::kResults)
+      status.has_results_at_stake = true;
+  });
   directory.view().for_each([&](const SetPointer& set) {
     if (set->parents.empty()) status.vacant_ranks += set->members.vacancies();
     if (is_emptied(*set, directory)) status.emptied.push_back(set->id.name);

@@ -166,9 +166,10 @@ struct Status {
   Hindrance hindrance = Hindrance::kNone;
   bool held = false;
   Bitmap drained;
-  std::optional<End> ended;   // as Directory::concluded()
-  std::optional<End> ending;  // the end, while it is provisional
-  Bitmap supervised;          // as JobStatus::awaited()
+  std::optional<End> ended;           // as Directory::concluded()
+  std::optional<End> ending;          // the end, while it is provisional
+  Bitmap supervised;                  // as JobStatus::awaited()
+  bool has_results_at_stake = false;  // on some node, as while a rank that has left still runs
   std::optional<InputMark> input;
   std::optional<MemoryCheckpoint> in_memory;
   WorldState world;
@@ -189,7 +190,8 @@ struct Status {
               live, spares, held, drained, ended, awaited, absent, reserves, vacant_ranks, emptied,
               listed, seats, since_in_touch, hindrance, voteless, unsure, end_nearby,
               next_run_shows, last_read, input, stays_for_ranks, ending, supervised, slots_before,
-              in_memory, world, checkpoint, on_disk, keeper, standstill, deserted)
+              in_memory, world, checkpoint, on_disk, keeper, standstill, deserted,
+              has_results_at_stake)
 };
 
 struct Failure {

@@ -29,8 +29,12 @@ struct RankEntry {
 struct RankBoard {
   // For how long a connection to a member may go unanswered. There is no limit while it is 0.
   std::atomic<int64_t> silence_limit_ms;
+  std::atomic<bool> is_held;  // by `pset hold`
+  // For how long a rank that has had SIGTERM waits for its launcher to get that signal too.
+  std::atomic<int64_t> signal_spread_ms;
   // The launcher has had SIGTERM. A death would end the world, in which others may be saving.
   std::atomic<bool> is_leaving;
+  // No rank is saving any more, so those that are done may die.
   std::atomic<bool> may_go;
   std::array<RankEntry, std::tuple_size_v<ProgressMarks>> ranks;  // by PSET_LOCAL_RANK
 };

@@ -27,8 +27,14 @@ InPlace::InPlace(const Plan& plan, std::deque<Event>& events, Output& output,
       leavers_(leavers),
       machine_(plan.layout_ranks, plan.policy),
       lease_(plan.set, machine_),
-      dead_ends_(plan.set),
-      latecomers_(plan.watch.progress_limit) {}
+      dead_ends_(plan.set, plan.policy.stall),
+      latecomers_(plan.watch.progress_limit) {
+  const auto in_ms = [](Duration time) {
+    return std::chrono::ceil<std::chrono::milliseconds>(time).count();
+  };
+  plan.board->silence_limit_ms = in_ms(2 * (plan.frozen_limit + plan.policy.ride_through));
+  plan.board->signal_spread_ms = in_ms(plan.policy.signal_spread());
+}
 
 Result<> InPlace::begin(const pset_view* /*first*/) {
   read_log();  // from here on the observer keeps the changes
@@ -43,9 +49,7 @@ void InPlace::serve(Time now) {
   read_log();
   look_for_dead_end(now);
   if (plan_.watch.progress_limit != Duration()) look_for_latecomers(now);
-  const auto limit = std::chrono::ceil<std::chrono::milliseconds>(
-      2 * (plan_.frozen_limit + plan_.policy.ride_through));
-  plan_.board->silence_limit_ms = supervision_.notice().held ? 0 : limit.count();
+  plan_.board->is_held = supervision_.notice().held;
 }
 
 void InPlace::look_for_latecomers(Time now) {

@@ -30,10 +30,11 @@ void DeadEnds::learn(Time now, const Change& change) {
 bool DeadEnds::is_near(const View& view) const {
   const SetPointer set = view.find(set_);
   if (!set || set->members.size() == set->members.vacancies()) return has_any_left_ || evicted_at_;
-  return has_any_left_ && has_lost_member_ && set->members.vacancies() > 0;
+  return has_any_left_ && set->members.vacancies() > 0;
 }
 
-std::optional<End> DeadEnds::judge(Time now, const View& view, const admin::Status& status) const {
+std::optional<End> DeadEnds::judge(Time now, const View& view, const admin::Status& status) {
+  std::optional<End> stalled = judge_wait_for_leavers(now, view, status);
   if (!status.in_touch) return std::nullopt;
   const bool has_loss = evicted_at_ && has_lost_member_;
   const bool is_work_undone = has_loss && met_.empty();
@@ -47,11 +48,28 @@ std::optional<End> DeadEnds::judge(Time now, const View& view, const admin::Stat
   const bool has_died_out = evicted_at_ && status.hindrance == Hindrance::kOnlySpares;
   if (!has_died_out && !(is_work_undone && (have_all_left || is_deserted)) &&
       !(has_loss && std::ranges::any_of(status.stuck, waits_in_vain)))
-    return std::nullopt;
+    return stalled;
   if (!failure_ && now < evicted_at_.value_or(now) + kTimeToReport) return std::nullopt;
   End end = failure_.value_or(End{kResultsLost, "a rank was lost"});
   end.reason += ", and too few ranks are left to make up for it";
   return end;
+}
+
+// An end that is not 0 kills every rank, so it must not come while a leaver writes its results.
+std::optional<End> DeadEnds::judge_wait_for_leavers(Time now, const View& view,
+                                                    const admin::Status& status) {
+  const auto meeting = std::ranges::find_if(status.stuck, [&](const StuckMeeting& stuck) {
+    return lacks_a_leaver(view.find(stuck.set.name));
+  });
+  const bool is_idle = meeting != status.stuck.end() && status.in_touch && !status.held &&
+                       !status.has_results_at_stake;
+  const SetName set = is_idle ? meeting->set : SetName();
+  if (std::exchange(awaited_, set) != set) awaited_since_ = now;
+  if (!is_idle || stall_ == Duration() || now - awaited_since_ < stall_) return std::nullopt;
+  return End{kResultsLost,
+             fmt::format("ranks wait to meet on {} with others that have left; a leave fails the "
+                         "MPI calls that are still open, so call pset_meet before pset_leave",
+                         set.name)};
 }
 
 // Nobody takes the place of a rank that has left, so such a set never meets again.

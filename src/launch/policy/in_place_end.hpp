@@ -16,8 +16,9 @@ class DeadEnds {
   // For the launcher of a rank that has crashed to report its status.
   static constexpr Duration kTimeToReport = std::chrono::seconds(5);
 
-  // `set` is the launchers'.
-  explicit DeadEnds(std::string set) : set_(std::move(set)) {}
+  // `set` is the launchers'. A meeting that lacks only leavers may wait for `stall` after their
+  // exits, since a publish could still fill their ranks. 0 is for ever.
+  DeadEnds(std::string set, Duration stall) : set_(std::move(set)), stall_(stall) {}
 
   // Every change of the log, in order.
   void learn(Time now, const Change& change);
@@ -25,13 +26,17 @@ class DeadEnds {
   [[nodiscard]] bool is_near(const View& view) const;
   // How the job must end, if it must. An end with 0 is provisional, so a rank that then fails
   // still gives the job its status.
-  [[nodiscard]] std::optional<End> judge(Time now, const View& view,
-                                         const admin::Status& status) const;
+  [[nodiscard]] std::optional<End> judge(Time now, const View& view, const admin::Status& status);
 
  private:
+  [[nodiscard]] std::optional<End> judge_wait_for_leavers(Time now, const View& view,
+                                                          const admin::Status& status);
   [[nodiscard]] bool lacks_a_leaver(const SetPointer& set) const;
 
   std::string set_;
+  Duration stall_;
+  SetName awaited_;  // by a meeting that lacks leavers who have exited
+  Time awaited_since_;
   IdSet left_;
   bool has_any_left_ = false;
   std::optional<Time> evicted_at_;  // any process, last

@@ -2,10 +2,10 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
@@ -106,39 +106,61 @@ def test_pset_run_gives_the_ranks_status_without_pset_end(tmp_path, repair, word
     assert run.returncode == status
 
 
-@pytest.mark.xfail(reason="the leave fails its last call, and it rebuilds for ever",
-                   match="Error: a meeting waits for leavers")
 def test_a_job_ends_though_a_leave_has_cut_a_slower_ranks_last_call(job):
-    job.start([BIN / "mpi-leavers", "last"], 6, mpi_job.SMALL_LAYOUT, flags=["--stall=5s"])
-    job.await_lines("is one of 6", 6)
-    for name in "write", "send":
+    job.start([BIN / "mpi-leavers", "last"], 6, mpi_job.SMALL_LAYOUT, flags=["--stall=3s"])
+    job.await_lines("the last rank is slow")
+    eventually(lambda: "lacks 5 ranks" in job.pset("status").stdout)
+    assert "has not ended" in job.pset("wait", "--timeout", "5s").stderr, "leavers were cut short"
+    (job.folder / "write").touch()
+    waited = job.pset("wait", "--patience=0", "--timeout", "60s")
+    assert "call pset_meet before pset_leave" in waited.stdout, "a meeting waits for leavers"
+    assert waited.returncode == job.await_exit() == 74
+    assert len(job.find("results written")) == 5
+
+
+def test_a_meeting_before_the_leaves_lets_a_slower_rank_make_its_last_call(job):
+    job.start([BIN / "mpi-leavers", "meet"], 6, mpi_job.SMALL_LAYOUT)
+    job.await_lines("the last rank is slow")
+    eventually(lambda: "lacks 1 rank" in job.pset("status").stdout)
+    for name in "receive", "write":
         (job.folder / name).touch()
-    job.await_lines("results written", 5)
-    assert "has not ended" in job.pset("wait", "--timeout", "2s").stderr
-    (job.folder / "receive").touch()
-    waited = job.pset("wait", "--patience=0", "--timeout", "12s")
-    assert "lacks 5 ranks" not in job.pset("status").stdout, "a meeting waits for leavers"
-    assert "has not ended" not in waited.stderr
+    assert job.await_exit() == 0
+    assert len(job.find("results written")) == 6
 
 
-@pytest.mark.parametrize("savers", [1, 2], ids=["a-neighbour-dies", "other-nodes-ranks-die"])
-@pytest.mark.parametrize("first", ["launchers", "ranks"])
+def has_taken_its_signals(pid):
+    return int(re.search(r"ShdPnd:\t(\w+)", Path(f"/proc/{pid}/status").read_text())[1], 16) == 0
+
+
+@pytest.mark.parametrize("others, savers, first", [
+    ("saves", 1, "launchers"), ("saves", 2, "launchers"), ("saves", 1, "ranks"),
+    ("saves", 2, "ranks"), ("exits", 1, "launchers"), ("closes", 1, "ranks")])
 def test_ranks_commit_their_last_checkpoint_though_others_die_of_sigterm_at_once(
-        job, savers, first):
-    job.start([BIN / "mpi-leavers", "saves", savers], 6, mpi_job.SMALL_LAYOUT,
-              flags=["--grace=10m"])
+        job, others, savers, first):
+    # All signals must come within a node timeout, however slow this test is.
+    job.start([BIN / "mpi-leavers", others, savers], 6, mpi_job.SMALL_LAYOUT,
+              init=["--node-timeout=30s", "--process-timeout=60s"], flags=["--grace=10m"])
     job.await_lines("awaits SIGTERM", 6)
     if first == "ranks":
-        for match in job.find(r"^rank [0-5]: pid (\d+)"):
-            os.kill(int(match[1]), signal.SIGTERM)
-        time.sleep(0.02)
+        pids = [int(match[1]) for match in job.find(r"^rank [0-5]: pid (\d+)")]
+        for pid in pids:
+            os.kill(pid, signal.SIGTERM)
+        eventually(lambda: all(map(has_taken_its_signals, pids)))
     for launcher in job.launchers:
         launcher.terminate()
     with contextlib.suppress(subprocess.TimeoutExpired):
-        job.launchers[0].wait(3)  # for the world to end, if it would
+        job.launchers[0].wait(2)  # for the world to end, if it would
     (job.folder / "write").touch()
     assert job.await_exit() == 128 + signal.SIGTERM
     assert job.find("rank 0 has committed"), "the last checkpoint is lost"
+
+
+@pytest.mark.parametrize("play", ["saves", "closes"])
+def test_a_rank_that_alone_gets_sigterm_crashes(job, play):
+    job.start([BIN / "mpi-leavers", play, 0], 6, mpi_job.SMALL_LAYOUT)
+    job.await_lines("awaits SIGTERM", 6)
+    job.send(3, signal.SIGTERM)
+    job.await_lines(r"replacing this node's ranks, since rank 3 .*(SIGTERM|signal 15)")
 
 
 def test_an_exit_with_0_before_attaching_is_a_leave(play):
@@ -181,3 +203,12 @@ def test_ranks_that_stay_stuck_in_mpi_make_way_for_spares(job, call):
     job.start([BIN / "mpi-edges", f"stuck_in_{call}"], 6, mpi_job.SMALL_LAYOUT)
     job.await_lines("makes way for a spare")
     job.await_lines("replacing this node's ranks", 2)
+
+
+def test_no_rank_makes_way_under_a_hold(job):
+    job.start([BIN / "mpi-leavers", "stuck"], 6, mpi_job.SMALL_LAYOUT)
+    job.await_lines("is one of 6", 6)
+    job.pset("hold").check_returncode()
+    job.send(5, signal.SIGKILL)
+    job.pset("wait", "--timeout", "17s")  # without the hold it would make way after 15.5 s
+    assert not job.find("makes way")

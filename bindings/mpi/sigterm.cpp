@@ -1,0 +1,90 @@
+#include "sigterm.hpp"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+
+#include "deadline.hpp"
+
+// All of this but `stay_at_exit` may run in the signal's handler.
+namespace pset::mpi {
+namespace {
+
+constexpr int kLookIntervalMs = 10;
+constexpr Clock::time_point kNotYet = Clock::time_point::max();
+
+RankBoard* board = nullptr;
+RankEntry* entry = nullptr;
+pid_t rank_pid = 0;  // a child after fork is no member
+std::atomic<Clock::time_point> terminated_at = kNotYet;
+std::atomic<int> duties = 0;
+
+bool is_terminated() { return terminated_at.load() != kNotYet; }
+
+// A scheduler may signal the launcher last. If it gets no signal, this death is a crash.
+bool may_die() {
+  if (!board->is_leaving)
+    return Clock::now() - terminated_at.load() >= Timeout(board->signal_spread_ms.load());
+  entry->is_done = true;
+  return board->may_go;
+}
+
+void die() {
+  std::signal(SIGTERM, SIG_DFL);
+  ::kill(::getpid(), SIGTERM);
+}
+
+// The launcher kills the rank at the end of the grace.
+void await_death() {
+  while (!may_die()) ::poll(nullptr, 0, kLookIntervalMs);
+  die();
+}
+
+sighandler_t current_handler() {
+  struct sigaction action {};
+  ::sigaction(SIGTERM, nullptr, &action);
+  return action.sa_handler;
+}
+
+void on_sigterm(int /*signal*/) {
+  // The program's handler may call the one that it has replaced, and expects no death of that.
+  if (current_handler() != on_sigterm) return;
+  if (::getpid() != rank_pid) return die();
+  Clock::time_point first = kNotYet;
+  terminated_at.compare_exchange_strong(first, Clock::now());
+  if (duties == 0) await_death();
+}
+
+void stay_at_exit() {
+  if (::getpid() != rank_pid) return;
+  if (is_terminated()) return await_death();
+  if (!board->is_leaving) return;
+  std::fflush(nullptr);
+  while (!may_die()) ::poll(nullptr, 0, kLookIntervalMs);
+}
+
+}  // namespace
+
+void put_off_death(RankBoard& shared, RankEntry& own) {
+  board = &shared;
+  entry = &own;
+  rank_pid = ::getpid();
+  std::atexit(stay_at_exit);
+  if (current_handler() == SIG_DFL) std::signal(SIGTERM, on_sigterm);
+}
+
+SigtermDuty::SigtermDuty() { ++duties; }
+
+SigtermDuty::~SigtermDuty() {
+  if (--duties == 0 && is_terminated()) await_death();
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): only a holder may call it
+void SigtermDuty::serve() const {
+  if (is_terminated() && may_die()) die();
+}
+
+}  // namespace pset::mpi
