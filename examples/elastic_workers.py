@@ -85,6 +85,7 @@ def main() -> int:
     arguments = parser.parse_args()
     arguments.results.mkdir(parents=True, exist_ok=True)
     with pset.attach() as me:
+        me.follow("workers")
         try:
             while True:
                 with contextlib.suppress(pset.Evicted):

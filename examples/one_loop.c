@@ -42,6 +42,7 @@ int main(void) {
   pset_process* me = NULL;
   int64_t step = PSET_NO_VALUE; /* a process that has computed nothing has no say */
   pset_status status = pset_attach(NULL, PSET_FOREVER, &me);
+  if (status == PSET_OK) status = pset_follow(me, "world"); /* other sets need not wake it */
 
   while (status == PSET_OK || status == PSET_SUPERSEDED || status == PSET_NO_QUORUM ||
          status == PSET_UNKNOWN) {

@@ -13,6 +13,7 @@ program one_loop
   integer :: ierr
 
   call pset_attach(me)
+  call pset_follow(me, 'world')  ! other sets need not wake it
   step = PSET_NO_VALUE  ! a process that has computed nothing has no say
   do
     call pset_rebuild(me, 'world', world, value=step, least=agreed, ierr=ierr)  ! spares wait here

@@ -47,6 +47,7 @@ int main(int argc, char** argv) {
   pset_status status = pset_attach(NULL, 60000, &me);
   if (status == PSET_ENDED) return 0; /* a spare that came too late */
   if (status != PSET_OK) return complain(pset_error_message());
+  pset_follow(me, argv[1]); /* other sets need not wake it */
   status = pset_mpi_open(me, argv[1], (const char* const*)names, count, &mpi);
 
   int64_t step = PSET_NO_VALUE; /* a process that has computed nothing has no say */

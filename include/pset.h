@@ -125,6 +125,13 @@ typedef enum pset_state {
  * a suspension. It is advice, never a 'latest'. */
 pset_state pset_check(pset_process* process, const pset_set* set);
 
+/* Says that this process cares about `name`, and spares it the wake-ups for other sets. Call it
+ * once for each name. The descriptor and pset_wait may then sleep through the changes of any set
+ * that the process has not followed, checked, looked up or met on. Every call still sees those
+ * changes, and pset_wait still gives every view in order. It never waits, and the set need not
+ * exist yet. */
+pset_status pset_follow(pset_process* process, const char* name);
+
 /* ---- Meeting ---- */
 
 /* Waits until every member has arrived with this version. Then all get the same view and the least

@@ -273,6 +273,7 @@ class Process : public detail::Handle<pset_process, pset_detach> {
                  Timeout timeout = kForever) {
     return detail::call(pset_rebuild, get(), name.c_str(), value, newer_than, timeout.count());
   }
+  void follow(const std::string& name) { detail::check(pset_follow(get(), name.c_str())); }
   void offer(const std::string& name) { detail::check(pset_offer(get(), name.c_str())); }
   void commit(const std::string& name, uint64_t version, int64_t value,
               Timeout timeout = kForever) {

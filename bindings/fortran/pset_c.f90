@@ -108,6 +108,7 @@ module pset_c
   procedure(handle_pair), bind(c, name='pset_check') :: c_check
   procedure(meet_call), bind(c, name='pset_meet') :: c_meet
   procedure(rebuild_call), bind(c, name='pset_rebuild') :: c_rebuild
+  procedure(name_call), bind(c, name='pset_follow') :: c_follow
   procedure(name_call), bind(c, name='pset_offer') :: c_offer
   procedure(commit_call), bind(c, name='pset_commit') :: c_commit
   procedure(new_pointer), bind(c, name='pset_change_new') :: c_change_new

@@ -6,7 +6,7 @@ module pset_calls
   public :: pset_status_name, pset_error_message
   public :: pset_use_family, pset_attach, pset_leave, pset_rejoin, pset_detach, pset_end
   public :: pset_id, pset_job, pset_heartbeat, pset_describe
-  public :: pset_latest, pset_lookup, pset_history, pset_wait, pset_check
+  public :: pset_latest, pset_lookup, pset_history, pset_wait, pset_check, pset_follow
   public :: pset_meet, pset_rebuild, pset_offer, pset_commit, pset_keep
   public :: pset_world, pset_world_save, pset_progress, pset_publish
 
@@ -183,6 +183,13 @@ contains
     status = c_rebuild(process%handle, to_c(name), or_else(value, PSET_NO_VALUE), &
                        or_else(newer_than, 0_int64), c_timeout(timeout_ms), c_loc(result))
     call deliver(status, result, ierr, view, set, least, meeting, job_status=job_status)
+  end subroutine
+
+  subroutine pset_follow(process, name, ierr)
+    type(pset_process), intent(in) :: process
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: ierr
+    call report(c_follow(process%handle, to_c(name)), ierr)
   end subroutine
 
   subroutine pset_offer(process, name, ierr)

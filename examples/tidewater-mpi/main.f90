@@ -35,6 +35,7 @@ program tidewater
   call pset_attach(me, ierr=ierr)
   if (ierr == PSET_ENDED) stop  ! a spare that came too late
   if (ierr /= PSET_OK) call give_up(pset_error_message())
+  call pset_follow(me, 'coupled')
   call pset_mpi_open(mpi, me, 'coupled', comm_names)
   saved = PSET_NO_VALUE  ! a process that has computed nothing has no say
   do

@@ -27,7 +27,9 @@ void say(const std::string& line) {
 pset::Process attach(const std::string& contact) {
   pset_options options = PSET_OPTIONS_INIT;
   options.contact = contact.c_str();
-  return pset::Process::attach(options);
+  pset::Process process = pset::Process::attach(options);
+  process.follow("coupled");
+  return process;
 }
 
 class Member {

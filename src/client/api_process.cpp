@@ -37,6 +37,14 @@ pset_status pset_offer(pset_process* process, const char* name) {
   });
 }
 
+pset_status pset_follow(pset_process* process, const char* name) {
+  return guarded([&] {
+    return check_process(process)
+        .and_then([&] { return checked_name(name); })
+        .map([&](const std::string& checked) { process->link->follow(*process->member, checked); });
+  });
+}
+
 pset_state pset_check(pset_process* process, const pset_set* set) {
   if (!process) return PSET_STATE_OUT_OF_TOUCH;
   if (!set || set->provenance.job != process->link->job()) return PSET_STATE_CHANGED;

@@ -1,6 +1,7 @@
 // The calls of pset.h that can wait, as the Client takes them, and their answers.
 #pragma once
 
+#include <set>
 #include <string>
 #include <variant>
 
@@ -33,8 +34,9 @@ struct Attachment {
   SubmissionPointer joining;  // until a call has said OK, or the program acts under its new id
   SubmissionPointer leaving;
   Retries retries;
-  bool checks = false;   // it has called pset_check
-  bool told = false;     // the last one said PSET_STATE_CHANGED
+  std::set<std::string> followed;  // by pset_follow
+  bool checks = false;             // it has called pset_check
+  bool told = false;               // the last one said PSET_STATE_CHANGED
   Epoch sought;          // the newest that it has been given by a call that was not casual
   uint64_t promise = 0;  // the last that a check has made it: see Forewarning
   Duration away{};       // see Absentees

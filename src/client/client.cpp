@@ -80,6 +80,7 @@ void Client::welcome(Time now, Welcome welcome) {
   session_.meeting_limit = welcome.meeting_limit;
   observe(welcome.index, now);
   take_attach_id(welcome.attach);
+  interest_.reconnect();
   moved_ = true;
 
   for (const AttachmentPointer& observer : std::exchange(early_observers_, {})) {
@@ -284,7 +285,14 @@ void Client::close(const AttachmentPointer& attachment) {
     released_.insert(attachment->id);
     send(Release{attachment->id});
   }
+  interest_.narrow(attachment.get());
   stirred_ = stirred_ || !calls_.empty();
+}
+
+void Client::follow(Attachment& attachment, const std::string& name) {
+  attachment.followed.insert(name);
+  interest_.add(name);
+  interest_.narrow(&attachment);
 }
 
 void Client::note_silence(Attachment& attachment, Duration elapsed) {
@@ -314,6 +322,7 @@ pset_state Client::check(const Attachment& attachment, const SetName& set) const
 
 pset_state Client::advise(Time now, Attachment& attachment, const SetName& set) {
   const pset_state state = check(attachment, set);
+  interest_.add(set.name);
   attachment.checks = true;
   attachment.told = state == PSET_STATE_CHANGED;
   if (state == PSET_STATE_CHANGED && !session_.closed && session_.forewarning.dooms(set)) {
@@ -348,6 +357,7 @@ std::vector<ToDesk> Client::flush(Time now) {
     if (session_.behind() && !std::exchange(fetching_, true)) {
       send(Fetch{session_.replica.index().next()});
     }
+    interest_.flush(outbox_);
     keep_promises();
     send_vigils(now);
     if (Runs absentees = absentees_.look(now, session_.meeting_limit, members_);

@@ -11,6 +11,7 @@
 
 #include "client/absentees.hpp"
 #include "client/early_news.hpp"
+#include "client/interest.hpp"
 #include "client/session.hpp"
 #include "directory/gatherings.hpp"
 
@@ -48,6 +49,8 @@ class Client {
   // The attachment's first call must be a JoinCall.
   [[nodiscard]] static AttachmentPointer open(AttachOptions options);
   void close(const AttachmentPointer& attachment);
+  // As pset_follow.
+  void follow(Attachment& attachment, const std::string& name);
   // Says how much longer an attachment with a manual heartbeat has gone without one; 0 if it beat.
   void note_silence(Attachment& attachment, Duration elapsed);
 
@@ -77,6 +80,8 @@ class Client {
   [[nodiscard]] Time give_up_time(CallId id) const;
   // The first such time of any call that is later than `after`.
   [[nodiscard]] Time next_give_up_time(Time after) const;
+  // Whether a check has named a set for the first time since the last flush.
+  [[nodiscard]] bool has_new_interest() const { return interest_.has_changed(); }
   // Whether, since this was last asked, one call's end may have let another finish.
   [[nodiscard]] bool take_stirred() { return std::exchange(stirred_, false); }
 
@@ -154,6 +159,7 @@ class Client {
   std::function<Duration()> cpu_time_;
   Gatherings gatherings_;
   Absentees absentees_;
+  Interest interest_;
   std::map<CallId, OpenCall> calls_;
   // Calls that gave up before they could arrive at their meetings. Their arrivals stand too.
   std::map<CallId, OpenCall> owed_arrivals_;

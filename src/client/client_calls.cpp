@@ -82,7 +82,7 @@ void Client::begin(OpenCall& open) {
           [&](const MeetCall& call) { begin_meeting(open, call.set.name); },
           [&](const RebuildCall& call) { begin_meeting(open, call.name); },
           [&](const OfferCall& call) { open.immediate = begin_offer(attachment, call.name); },
-          [](const LookupCall&) {},
+          [&](const LookupCall& call) { interest_.add(call.set.name); },
           [](const WaitCall&) {},
       },
       open.call);
@@ -106,6 +106,9 @@ void Client::begin_leave(OpenCall& open) {
 
 void Client::begin_join(OpenCall& open) {
   Attachment& attachment = *open.attachment;
+  // It may have begun to attach through another client, whose job had ended.
+  for (const std::string& name : attachment.followed) interest_.add(name);
+  if (attachment.followed.empty()) interest_.widen(&attachment);
   const AttachOptions& options = attachment.options;
   if (options.role != PSET_ROLE_OBSERVER) {
     // A rejoin that took effect after its call gave up is still to be collected. A poll can mean
@@ -132,6 +135,7 @@ void Client::begin_join(OpenCall& open) {
 }
 
 void Client::begin_meeting(OpenCall& open, const std::string& name) {
+  interest_.add(name);
   open.immediate = check_against_offer(open, name);
   if (open.immediate) return;
   Attendance& attendance = open.attachment->attendance;

@@ -19,6 +19,7 @@ Answer Client::begin_offer(Attachment& attachment, const std::string& name) {
       std::ranges::any_of(owed_arrivals_, is_owed)) {
     return refusal(PSET_CONFLICT, "the process is at a meeting on {}; collect that first", name);
   }
+  interest_.add(name);
   attendance.offer(name);
   attendance.redeem_offer(attachment.id, session_.replica);
   absentees_.expect();

@@ -88,6 +88,12 @@ bool DaemonLink::release_if_stray(Member& member) {
   return true;
 }
 
+void DaemonLink::follow(const Member& member, const std::string& name) {
+  const Lock lock(mutex_);
+  client_.follow(*member.attachment, name);
+  give_out(read_clock());
+}
+
 ProcessId DaemonLink::id_of(const Member& member) {
   const Lock lock(mutex_);
   return member.attachment->id;
@@ -207,7 +213,9 @@ pset_state DaemonLink::check(Member& member, const SetName& set, std::atomic<uin
     member.clear_at.store(index);
     current_at.store(index);
   }
-  return client_.advise(now, *member.attachment, set);
+  const pset_state state = client_.advise(now, *member.attachment, set);
+  if (client_.has_new_interest()) give_out(now);
+  return state;
 }
 
 // A process that wakes can't tell whether the whole job was suspended, or went on without its node.

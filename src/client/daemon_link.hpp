@@ -60,6 +60,7 @@ class DaemonLink {
   // A stray began to attach when this link's job was dead already, and the next job's daemon has
   // refused the link. If the member is one, it can attach to a new link after this.
   [[nodiscard]] bool release_if_stray(Member& member);
+  void follow(const Member& member, const std::string& name);
   [[nodiscard]] ProcessId id_of(const Member& member);
   // 0 until the daemon has been heard.
   [[nodiscard]] JobId job() const { return JobId(job_.load()); }

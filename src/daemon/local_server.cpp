@@ -59,8 +59,8 @@ class LocalServer::Server {
   }
 
   void after_flush(Time now, const Effects& effects) {
-    const DeskEffects out = desk_.after_flush(now, effects);
-    const bool news = show(effects, out.news);
+    DeskEffects out = desk_.after_flush(now, effects);
+    show(effects, out.news);
     board_.stamp(now, node_.in_touch_until(now));
     board_.show(node_.lease());
     board_.show_contest(contest_.contested());
@@ -73,7 +73,7 @@ class LocalServer::Server {
       if (LocalConnection* connection = find(reply.to)) connection->post(reply.message);
       if (active.empty() || active.back() != reply.to) active.push_back(reply.to);
     }
-    send_and_wake(active, news);
+    send_and_wake(active, out.wakes_all, std::move(out.woken));
     active.clear();
     // The farewell may come only in the last turn, and reading the log can take many.
     if (effects.farewell || node_.directory().ended()) bequeath();
@@ -169,8 +169,7 @@ class LocalServer::Server {
                  : quota_.attach(id, absent, budget);
   }
 
-  // True if any entry may matter to a process.
-  bool show(const Effects& effects, const std::vector<News>& entries) {
+  void show(const Effects& effects, const std::vector<News>& entries) {
     if (effects.restored) board_.record(effects.restored->live, node_.directory().processes());
     for (const Applied& applied : effects.applied) {
       for (const Change& change : applied.batch.changes)
@@ -185,8 +184,6 @@ class LocalServer::Server {
     if (!effects.applied.empty()) board_.announce(effects.applied.back().index);
     if (const std::optional<End>& end = node_.directory().ended()) board_.post_end(end->status);
     if (const auto& last = node_.directory().concluded()) board_.post_conclusion(last->status);
-    return effects.restored ||
-           std::ranges::any_of(entries, [](const News& news) { return !news.batch.empty(); });
   }
 
   // A process that computes reads the board only twice a second. What does not fit there it must
@@ -223,18 +220,20 @@ class LocalServer::Server {
     return least;
   }
 
-  void send_and_wake(const std::vector<ConnectionId>& active, bool news) {
-    std::vector<ConnectionId> answered;
+  void send_and_wake(const std::vector<ConnectionId>& active, bool wakes_all,
+                     std::vector<ConnectionId> woken) {
     for (const ConnectionId id : active) {
       LocalConnection* connection = find(id);
       const Result<bool> wake = connection ? connection->send() : false;
       if (!wake) drop(id, wake.error());
-      if (wake.value_or(false)) answered.push_back(id);
+      if (wake.value_or(false)) woken.push_back(id);
     }
-    if ((news && !connections_.empty()) || 2 * answered.size() > connections_.size()) {
+    std::ranges::sort(woken);
+    woken.erase(std::unique(woken.begin(), woken.end()), woken.end());
+    if ((wakes_all && !connections_.empty()) || 2 * woken.size() > connections_.size()) {
       return bells_.ring();
     }
-    for (const ConnectionId id : answered) {
+    for (const ConnectionId id : woken) {
       if (const LocalConnection* connection = find(id)) connection->wake();
     }
   }

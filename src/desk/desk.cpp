@@ -59,6 +59,8 @@ void Desk::serve(Time now, ConnectionId from, ToDesk message) {
                      attach->followers = 0;  // no connection would answer for them
                      residents_.expect(from, submit.request.id);
                    }
+                   // An earlier attempt's outcome may be in an entry that it has slept through.
+                   if (submit.exposed) followers_.wake(from);
                    requests_.submit(now, from, std::move(submit), replies_);
                  },
                  [&](const Withdraw& withdraw) { requests_.withdraw(withdraw.request); },
@@ -73,6 +75,7 @@ void Desk::serve(Time now, ConnectionId from, ToDesk message) {
                    connections_.at(from).doubt = {};
                    unattended_.insert(from);
                  },
+                 [&](Follow& follow) { followers_.follow(from, std::move(follow)); },
                  [](const Hello&) {},
                  [](const Recall&) {},
              },
@@ -83,6 +86,7 @@ void Desk::closed(ConnectionId connection) {
   connections_.erase(connection);
   unattended_.erase(connection);
   requests_.closed(connection);
+  followers_.closed(connection);
   residents_.closed(connection);
 }
 
@@ -114,6 +118,7 @@ DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
   const Alarm* alarm = has_audience_ ? node_.alarm() : nullptr;
   if (alarm && std::exchange(alarmed_, alarm->entry) != alarm->entry) {
     out.news.push_back(to_news(*alarm));
+    followers_.note(*alarm);
   }
   if (effects.restored || !effects.applied.empty()) meetings_.prune();
   replayed_ = replayed_ || (node_.applied() != Index() && !node_.is_replaying());
@@ -132,7 +137,19 @@ DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
   tell_stuck();
   if (const auto& reason = effects.stop ? effects.stop : effects.farewell) dismiss_all(*reason);
   out.replies = std::exchange(replies_, {});
+  choose_whom_to_wake(out);
   return out;
+}
+
+void Desk::choose_whom_to_wake(DeskEffects& out) {
+  if (!followers_.must_wake_any()) return;
+  out.wakes_all = followers_.must_wake_all();
+  if (!out.wakes_all) {
+    for (const auto& [id, connection] : connections_) {
+      if (followers_.must_wake(id)) out.woken.push_back(id);
+    }
+  }
+  followers_.clear();
 }
 
 Time Desk::deadline() const {
@@ -141,13 +158,17 @@ Time Desk::deadline() const {
 
 void Desk::absorb(const Applied& applied) {
   mark_ = mark_of(*applied.entry);
-  requests_.absorb(applied, residents_.live());
+  if (has_audience_ && !applied.entry->batch.empty())
+    followers_.note(applied.batch, residents_.live());
+  for (const ConnectionId sender : requests_.absorb(applied, residents_.live()))
+    followers_.wake(sender);
   for (const Change& change : applied.batch.changes) residents_.absorb(change);
 }
 
 // Clients fetch what they have missed from the archive.
 void Desk::restore(const Restored& restored) {
   mark_ = mark_of(restored.last);
+  followers_.wake_all();
   residents_.restore(requests_.seen(), restored.live);
   requests_.skip_through(restored.index);
 }

@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "desk/followers.hpp"
 #include "desk/meetings.hpp"
 #include "desk/recent_recalls.hpp"
 #include "desk/requests.hpp"
@@ -21,6 +22,9 @@ struct DeskEffects {
   // For every welcomed client; show it before the replies. There is none until the first Welcome.
   std::vector<News> news;
   DeskReplies replies;
+  // Once the news is shown, wake all clients, or else these. A reply wakes its client too.
+  bool wakes_all = false;
+  std::vector<ConnectionId> woken;
 };
 
 class Desk {
@@ -70,6 +74,7 @@ class Desk {
   [[nodiscard]] bool send_missed(ConnectionId to, Index first);
   void absorb(const Applied& applied);
   void restore(const Restored& restored);
+  void choose_whom_to_wake(DeskEffects& out);
   void attend(ConnectionId id, Connection& connection);
   // Whether the job has gone on without an entry that the client knows; nothing if it is too soon
   // to say.
@@ -84,6 +89,7 @@ class Desk {
   Residents residents_;
   DeskRequests requests_;
   DeskMeetings meetings_;
+  Followers followers_;
   AttachIds attach_ids_;
   std::map<ConnectionId, Connection> connections_;
   std::set<ConnectionId> unattended_;  // those that wait for a Welcome, a recall or a fetch

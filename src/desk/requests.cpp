@@ -110,14 +110,21 @@ void DeskRequests::closed(ConnectionId connection) {
   std::erase_if(asks_, [&](const Ask& ask) { return ask.from == connection; });
 }
 
-void DeskRequests::absorb(const Applied& applied, const std::set<ProcessId>& locals) {
+std::vector<ConnectionId> DeskRequests::absorb(const Applied& applied,
+                                               const std::set<ProcessId>& locals) {
   seen_ = applied.index;
-  if (pending_.empty()) return;
+  if (pending_.empty()) return {};
   at_rest_in_.reset();
+  std::vector<ConnectionId> senders;
   const auto is_own = [&](NodeId seat) { return node_.is_own(seat); };
   for (const Change& change : applied.batch.changes) {
     for (const Attached& attached : change.attached.rows_on(is_own)) withdraw(attached.request);
-    for (const Outcome& outcome : change.outcomes) withdraw(outcome.request);
+    for (const Outcome& outcome : change.outcomes) {
+      const auto item = pending_.find(outcome.request);
+      if (item == pending_.end()) continue;
+      senders.push_back(item->second.from);
+      erase(item);
+    }
     outcomes_ += change.attached.size() + change.outcomes.size();
   }
   const bool dropped = takes_for_dead(applied.batch, locals);
@@ -125,6 +132,7 @@ void DeskRequests::absorb(const Applied& applied, const std::set<ProcessId>& loc
     // After so many outcomes, the coordinator can't tell it from a repeat of an earlier one.
     if (dropped || outcomes_ >= pending.sent_after + kRememberedOutcomes) pending.sent_in = {};
   }
+  return senders;
 }
 
 // Those entries may hold the outcome of any request that has ever left a node.

@@ -26,8 +26,10 @@ class DeskRequests {
   void ask_latest(Time now, ConnectionId from, uint64_t ask);
   void closed(ConnectionId connection);
 
-  // Takes every applied entry, in order, and the processes that were here before it.
-  void absorb(const Applied& applied, const std::set<ProcessId>& locals);
+  // Takes every applied entry, in order, and the processes that were here before it. Returns
+  // the connections for whose requests it has an outcome.
+  [[nodiscard]] std::vector<ConnectionId> absorb(const Applied& applied,
+                                                 const std::set<ProcessId>& locals);
   // In place of the entries up to a snapshot.
   void skip_through(Index index);
   [[nodiscard]] Index seen() const { return seen_; }

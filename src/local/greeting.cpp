@@ -10,7 +10,7 @@ namespace pset {
 namespace {
 
 // Its number changes with the shared memory's layout or the messages' meaning.
-constexpr std::string_view kBanner = "pset local protocol 7\n";
+constexpr std::string_view kBanner = "pset local protocol 8\n";
 
 using Files = std::array<int, 5>;
 

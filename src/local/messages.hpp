@@ -103,8 +103,15 @@ struct Hurry {
   PSET_FIELDS(entry)
 };
 
+// Of the entries about sets, only those about these need wake the client from now on. With no
+// names every entry wakes it, as at the start of each connection.
+struct Follow {
+  std::vector<std::string> names;
+  PSET_FIELDS(names)
+};
+
 using ToDesk = std::variant<Hello, Claim, Release, Hung, Submit, Withdraw, Arrival, Renew,
-                            AskLatest, Fetch, Recall, Hurry>;
+                            AskLatest, Fetch, Recall, Hurry, Follow>;
 
 // ---- To the client ----
 

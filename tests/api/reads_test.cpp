@@ -36,6 +36,39 @@ TEST_F(Reads, AViewShowsTheLayout) {
   EXPECT_EQ(view.set("ocean").size(), 3U);
 }
 
+TEST_F(Reads, AFollowerSleepsThroughOtherSetsAndStillSeesThem) {
+  begin();
+  Process& follower = ranks[1];
+  EXPECT_REFUSAL(follower.follow("no name"), PSET_BAD_ARGUMENT, "name");
+  follower.follow("ocean");
+  const int descriptor = follower.descriptor();
+  // The first tries may be woken by what came before them.
+  uint64_t version = 1;
+  eventually([&] {
+    follower.acknowledge();
+    const pset::View view = touch(ranks[0], "ice").view;
+    version = view.version("ice");
+    cluster.await_epoch(1, view.epoch());
+    return !becomes_readable(descriptor, 20ms);
+  });
+  EXPECT_EQ(follower.lookup("ice", version, 0ms).set.version(), version);
+
+  const pset::Set ocean = follower.lookup("ocean", 1).set;
+  touch(ranks[0], "ocean");
+  ASSERT_TRUE(becomes_readable(descriptor));
+  eventually([&] { return follower.check(ocean) == PSET_STATE_CHANGED; });
+}
+
+TEST_F(Reads, AFollowerIsWokenForTheSetsThatItsCallsName) {
+  begin();
+  ranks[1].follow("ocean");
+  EXPECT_REFUSAL(ranks[1].lookup("ice", 2), PSET_NOT_YET, "ice@1");
+  latest(ranks[1]);
+  Request next = ranks[1].wait_start();
+  touch(ranks[0], "ice");
+  EXPECT_EQ(await_by_descriptor(ranks[1], std::move(next)).view.version("ice"), 2U);
+}
+
 TEST_F(Reads, LookupTellsTheFutureFromTheUnknown) {
   begin();
   EXPECT_EQ(ranks[0].lookup("ocean", 1, 0ms).set.size(), 3U);

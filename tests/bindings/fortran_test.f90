@@ -200,6 +200,9 @@ contains
 
   subroutine test_leaving_and_ending()
     integer :: old_id, job_status
+    call pset_follow(b, 'land')
+    call pset_follow(b, 'no name', ierr)
+    call expect(ierr == PSET_BAD_ARGUMENT, 'only a name can be followed')
     call pset_offer(b, 'land')
     call pset_offer(b, 'sea', ierr)
     call expect(ierr == PSET_BAD_ARGUMENT, 'one offer at most')

@@ -10,6 +10,7 @@ constexpr Duration kRetryPause = 100ms;
 Actor::Actor(Cluster& cluster, Process& process, Manner manner)
     : timeline_(cluster.timeline()), random_(cluster.random()), process_(process), manner_(manner) {
   if (!manner.watchful && !manner.plodding) process.on_waking([this] { look_for_change(); });
+  if (manner.following) process.follow(kCoupled);
   soon([this] { join(); });
 }
 

@@ -15,8 +15,9 @@ class Actor {
     bool restless = false;  // it dawdles, and makes calls with short timeouts
     // A second thread waits for each new view. Otherwise it checks whenever its program wakes.
     bool watchful = false;
-    bool offering = false;  // it makes a standing offer, and so brings no values
-    bool plodding = false;  // while it computes it notices nothing, until check() is called
+    bool offering = false;   // it makes a standing offer, and so brings no values
+    bool plodding = false;   // while it computes it notices nothing, until check() is called
+    bool following = false;  // it says that it cares only about the union
   };
 
   Actor(Cluster& cluster, Process& process, Manner manner);

@@ -46,13 +46,19 @@ void LocalLinks::before_flush(Time now) {
 void LocalLinks::after_flush(Time now, const Effects& effects) {
   DeskEffects out = desk_.after_flush(now, effects);
   *in_touch_until_ = node_.in_touch_until(now);
-  if (out.news.empty() && out.replies.empty()) return;
+  if (out.news.empty() && out.replies.empty() && out.woken.empty()) return;
   for (const auto& [connection, peer] : peers_) {
     std::vector<ToClient> replies;
     for (DeskReply& reply : out.replies) {
       if (reply.to == connection) replies.push_back(std::move(reply.message));
     }
-    if (!out.news.empty() || !replies.empty()) peer->hear(out.news, std::move(replies));
+    const bool rung =
+        (out.wakes_all && !out.news.empty()) || std::ranges::count(out.woken, connection) != 0;
+    if (rung || !replies.empty()) {
+      peer->hear(out.news, std::move(replies));
+    } else if (!out.news.empty()) {
+      peer->sleep_through(out.news);
+    }
   }
 }
 

@@ -12,6 +12,8 @@ class LocalPeer {
  public:
   virtual ~LocalPeer() = default;
   virtual void hear(std::vector<News> news, std::vector<ToClient> replies) = 0;
+  // The news is in shared memory, but no bell has been rung for this peer.
+  virtual void sleep_through(std::vector<News> news) { hear(std::move(news), {}); }
   virtual void hung_up() = 0;
   virtual void clock_changed() = 0;
   [[nodiscard]] virtual bool alive() const { return true; }

@@ -1,5 +1,7 @@
 #include "sim/program.hpp"
 
+#include "sim/violation.hpp"
+
 namespace pset::sim {
 namespace {
 
@@ -36,9 +38,18 @@ pset_state Process::check(const SetName& set) {
   Client& client = program_.client_;
   if (program_.in_touch_until_) client.observe_touch(*program_.in_touch_until_);
   const pset_state state = client.advise(program_.daemon_.now(), *attachment_, set);
+  if (named_.insert(set.name).second) program_.post([] {});
   if (state == PSET_STATE_CHANGED) checker_.told_changed(set);
   if (state == PSET_STATE_OUT_OF_TOUCH) checker_.told_out_of_touch(set);
   return state;
+}
+
+void Process::follow(const std::string& name) {
+  program_.post([this, name] {
+    program_.client_.follow(*attachment_, name);
+    named_.insert(name);
+    follows_ = true;
+  });
 }
 
 Program::Program(Cluster& cluster, Machine machine, size_t number)
@@ -81,6 +92,7 @@ void Program::resume() {
 }
 
 void Program::hear(std::vector<News> news, std::vector<ToClient> replies) {
+  if (!news.empty()) ++wake_ups_;
   timeline_.after(kLocalDelay, [this, mail = Mail{std::move(news), std::move(replies)}]() mutable {
     if (is_computing()) {
       unread_.push_back(std::move(mail));
@@ -88,6 +100,60 @@ void Program::hear(std::vector<News> news, std::vector<ToClient> replies) {
     }
     post([this, mail = std::move(mail)]() mutable { read(std::move(mail), false); });
   });
+}
+
+void Program::sleep_through(std::vector<News> news) {
+  // An entry without a batch wakes nobody, and is no test of the choice.
+  if (std::ranges::all_of(news, &std::string::empty, &News::batch))
+    return hear(std::move(news), {});
+  timeline_.after(kLocalDelay, [this, news = std::move(news)]() mutable {
+    if (!awake()) return post([this, news = std::move(news)] { read({news}, false); });
+    // Whatever it has begun lately, the daemon may have yet to hear of.
+    const bool at_rest = letters_ == 0 && timeline_.now() > acted_at_ + 10 * kLocalDelay;
+    const bool was_up_to_date = unread_.empty();
+    unread_.push_back({std::move(news)});
+    alarm_.ring_by(timeline_.now() + kKeepersInterval);
+    if (at_rest && was_up_to_date && !takes_long_steps_ && cluster_.random().chance(0.75))
+      check_sleep();
+  });
+}
+
+// Reads what it was not woken for, and requires that this changes nothing that it waits for.
+void Program::check_sleep() {
+  const Session& session = client_.session();
+  if (session.stage != Session::Stage::kWelcomed || session.behind()) return;
+  for (const Process& process : processes_) {
+    const bool outside = process.attachment_->state == Attachment::State::kOutside;
+    require(process.follows_ || outside, "p{} follows no set, and was not woken",
+            process.id().value);
+  }
+  const std::vector<std::string> before = what_would_wake();
+  read_unread();
+  const std::vector<std::string> after = what_would_wake();
+  const auto missed = std::ranges::mismatch(before, after).in2;
+  if (missed != after.end() && !session.behind())
+    require(false, "program {} was not woken, though {}", number_, *missed);
+}
+
+std::vector<std::string> Program::what_would_wake() const {
+  const Session& session = client_.session();
+  std::vector<std::string> facts;
+  for (const auto& [id, open] : calls_) {
+    const Call& call = open.question.call;
+    if (std::holds_alternative<WaitCall>(call)) continue;
+    facts.push_back(fmt::format("its {} is {}", kCallNames[call.index()],
+                                client_.is_ready(daemon_.now(), id) ? "over" : "open"));
+  }
+  for (const Process& process : processes_) {
+    facts.push_back(fmt::format("p{} is {}", process.id().value, process.in() ? "in" : "out"));
+    for (const std::string& name : process.named_) {
+      const SetName set{name, session.replica.view().last_version(name)};
+      const auto* alarm = session.forewarning.alarm();
+      facts.push_back(fmt::format("{} is {}", to_string(set),
+                                  alarm && alarm->find(name) ? "doomed" : "current"));
+    }
+  }
+  return facts;
 }
 
 bool Program::is_computing() const {
@@ -129,6 +195,7 @@ void Program::hung_up() {
 void Program::post(Timeline::Action event) {
   if (!alive_) return;
   if (paused_) return backlog_.push_back(std::move(event));
+  acted_at_ = timeline_.now();
   read_unread();
   event();
   alarm_.ring_by(timeline_.now() + kLocalDelay);
@@ -172,6 +239,7 @@ void Program::connect() {
   connection_ = daemon_.local().connect(*this);
   connected_to_ = daemon_.incarnation();
   announced_ = Index();
+  letters_ = 0;
   in_touch_until_ = daemon_.local().in_touch_until();
   client_.connected(TetherId(), daemon_.boot());
 }
@@ -197,10 +265,15 @@ void Program::collect_answers() {
 
 void Program::tell_daemon(std::function<void(LocalLinks&, ConnectionId)> event) {
   if (connection_ == ConnectionId()) return;
+  ++letters_;
   timeline_.after(kLocalDelay, [this, event = std::move(event), from = connection_,
                                 to = connected_to_]() mutable {
     if (daemon_.incarnation() != to) return;
-    daemon_.post([this, event = std::move(event), from] { event(daemon_.local(), from); });
+    daemon_.post([this, event = std::move(event), from] {
+      if (from == connection_) --letters_;
+      acted_at_ = timeline_.now();
+      event(daemon_.local(), from);
+    });
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "client/client.hpp"
 #include "sim/answer_checker.hpp"
@@ -26,6 +27,9 @@ class Process {
   // As pset_check, in a program that is awake.
   [[nodiscard]] pset_state check(const SetName& set);
 
+  // As pset_follow.
+  void follow(const std::string& name);
+
   // As a thread that sleeps on pset_descriptor: runs whenever the program has heard something.
   void on_waking(Timeline::Action action) { on_waking_ = std::move(action); }
 
@@ -42,6 +46,8 @@ class Process {
   AttachmentPointer attachment_;
   AnswerChecker checker_;
   Timeline::Action on_waking_;
+  std::set<std::string> named_;  // the sets that it has followed or checked
+  bool follows_ = false;
 };
 
 class Program : public LocalPeer {
@@ -67,10 +73,13 @@ class Program : public LocalPeer {
   [[nodiscard]] bool awake() const override { return alive_ && !paused_; }
   // Whether it was ever killed or frozen, which excuses an eviction.
   [[nodiscard]] bool harmed() const { return harmed_; }
+  // How often its daemon has woken it with news.
+  [[nodiscard]] uint64_t wake_ups() const { return wake_ups_; }
   [[nodiscard]] const Client& client() const { return client_; }
   [[nodiscard]] const std::deque<Process>& processes() const { return processes_; }
 
   void hear(std::vector<News> news, std::vector<ToClient> replies) override;
+  void sleep_through(std::vector<News> news) override;
   void hung_up() override;
   void clock_changed() override { alarm_.ring_by(timeline_.now()); }
 
@@ -90,6 +99,8 @@ class Program : public LocalPeer {
   [[nodiscard]] bool is_computing() const;
   void read(Mail mail, bool lapped);
   void read_unread();
+  void check_sleep();
+  [[nodiscard]] std::vector<std::string> what_would_wake() const;
   void post(Timeline::Action event);
   void start(Process& process, Call call, Duration timeout, Process::Then then);
   void step();
@@ -109,6 +120,9 @@ class Program : public LocalPeer {
   bool paused_ = false;
   bool harmed_ = false;
   bool takes_long_steps_ = false;
+  uint64_t wake_ups_ = 0;
+  uint32_t letters_ = 0;  // that are on their way to the daemon
+  Time acted_at_{};       // when the program last did anything, or its daemon got a letter
   Timeline::Action on_miss_;
   std::deque<Mail> unread_;
   std::vector<Timeline::Action> backlog_;

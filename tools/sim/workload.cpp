@@ -42,7 +42,8 @@ Workload::Workload(Cluster& cluster, Population& population)
       share_offering_(random_.chance(0.15) ? random_.pick({0.5, 1.0}) : 0.0),
       layout_(draw_layout(random_, cluster.size() * programs_per_machine_ * ranks_per_program_)),
       pace_(Random(random_).next()),
-      share_plodding_(pace_.chance(0.15) ? 0.5 : 0.0) {}
+      share_plodding_(pace_.chance(0.15) ? 0.5 : 0.0),
+      share_following_(pace_.pick({0.0, 0.7, 1.0})) {}
 
 void Workload::begin() {
   for (uint32_t round = 0; round < programs_per_machine_; ++round) {
@@ -64,7 +65,8 @@ void Workload::start_program(Machine machine) {
   if (plodding) program.take_long_steps();
   for (uint32_t count = 0; count < ranks_per_program_; ++count) {
     const Actor::Manner manner{random_.chance(0.5), random_.chance(share_watchful_) && !plodding,
-                               random_.chance(share_offering_), plodding};
+                               random_.chance(share_offering_), plodding,
+                               pace_.chance(share_following_)};
     Actor& actor = actors_.emplace_back(cluster_, program.open(next_rank_++), manner);
     if (plodding) plod(actor, Time());
   }

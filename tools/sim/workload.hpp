@@ -47,8 +47,9 @@ class Workload {
   double share_watchful_;  // of the actors
   double share_offering_;
   Layout layout_;
-  Random pace_;            // a stream of its own, for long steps
-  double share_plodding_;  // of the programs
+  Random pace_;             // a stream of its own, for long steps
+  double share_plodding_;   // of the programs
+  double share_following_;  // of the actors
   std::deque<Actor> actors_;
   uint32_t next_rank_ = 0;
   uint32_t probes_ = 0;

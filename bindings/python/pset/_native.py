@@ -37,7 +37,7 @@ _library = ctypes.CDLL(_path)
 # For calls that never wait. Giving up the interpreter lock would cost more than they do, and far
 # more when another thread is busy: it comes back only after that thread's turn.
 _locked_library = ctypes.PyDLL(_path)
-_MAY_WAIT = re.compile(r".*_start|check|test|cancel|detach|describe|offer|keep|world.*")
+_MAY_WAIT = re.compile(r".*_start|check|test|cancel|detach|describe|follow|offer|keep|world.*")
 _handle = c_void_p
 _out = POINTER(c_void_p)
 _result = POINTER(Result)
@@ -63,6 +63,7 @@ attach_start: Int = _function("attach_start", c_int, POINTER(Options), c_int64, 
 detach: Action = _function("detach", None, _handle)
 process_id: Int = _function("id", c_uint32, _handle)
 job: Int = _function("job", c_uint64, _handle)
+follow: Int = _function("follow", c_int, _handle, c_char_p)
 offer: Int = _function("offer", c_int, _handle, c_char_p)
 heartbeat: Action = _function("heartbeat", None, _handle)
 check: Int = _function("check", c_int, _handle, _handle)

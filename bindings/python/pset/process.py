@@ -147,6 +147,10 @@ class Process(Closable):
         return _finish(
             lambda: self.rebuild_start(name, value, newer_than=newer_than, timeout=timeout))
 
+    def follow(self, name: str) -> None:
+        """Says that the process cares about `name`, and spares it the wake-ups for other sets."""
+        require(_native.follow(self._open(), _native.text(name)))
+
     def offer(self, name: str) -> None:
         """Counts as having come, with no value, to the first meeting on every version of `name`."""
         require(_native.offer(self._open(), _native.text(name)))

@@ -30,8 +30,11 @@ Result<> Slots::begin(const pset_view* first) {
     options.rank = int64_t{plan_.first_rank} + slot;
     options.contact = slot == 0 ? contact.c_str() : nullptr;
     status = pset_attach_start(&options, PSET_FOREVER, &process, &request);
-    if (status == PSET_OK) slots_.push_back({ProcessHandle(process), RequestHandle(request)});
+    if (status != PSET_OK) break;
+    slots_.push_back({ProcessHandle(process), RequestHandle(request)});
+    status = pset_follow(process, plan_.set.c_str());
   }
+  if (status == PSET_OK) status = pset_follow(observer_.get(), plan_.set.c_str());
   if (status != PSET_OK) return fail(status, "{}", pset_error_message());
   return {};
 }
