@@ -80,12 +80,19 @@ bool Client::needs_foretold(const OpenCall& open) const {
   const Attachment& attachment = *open.attachment;
   const bool owed = session_.owes(attachment);
   const auto is_curious = [&] { return owed || (!attachment.checks && is_concerned(attachment)); };
+  // Another set's meeting waits for the repair, so a caller that the repair needs can't come.
+  const auto is_held_up = [&](const std::string& name) {
+    return !session_.forewarning.alarm()->find(name) && is_concerned(attachment);
+  };
   return std::visit(
       Overloaded{
           [&](const WaitCall&) { return owed || (!open.casual && is_concerned(attachment)); },
           [&](const LatestCall&) { return is_curious(); },
           [&](const LookupCall&) { return is_curious(); },
-          [&](const MeetCall& call) { return session_.forewarning.dooms(call.set); },
+          [&](const MeetCall& call) {
+            return session_.forewarning.dooms(call.set) || is_held_up(call.set.name);
+          },
+          [&](const RebuildCall& call) { return is_held_up(call.name); },
           [](const auto&) { return false; },
       },
       open.call);

@@ -27,7 +27,8 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, L
       next_entry_(applier.directory()),
       repair_timer_(applier.directory()),
       expiry_(patience.settings(), now),
-      scheduler_(patience.settings()) {}
+      scheduler_(patience.settings()),
+      pace_(patience.settings()) {}
 
 void Coordinator::shorten(OustedLeases& waits) {
   grantor_.shorten(waits, applier_.index(), log_.membership().latest().seats());
@@ -185,8 +186,12 @@ void Coordinator::propose(Time now, Duration wall_time) {
   give_up_on_supervisors(now);
   if (bulk_from_ == kNever) hold_bulk(now);
 
+  const bool routine =
+      pace_.take_turn({.now = now,
+                       .waiting = planner_->has_later_meetings(),
+                       .repairing = planner_->has_deaths() || !next_entry_.empty()});
   const bool turn = now >= bulk_after() && !planner_->has_deaths() &&
-                    scheduler_.take_turn(now, now >= planner_->deadline());
+                    scheduler_.take_turn(now, now >= planner_->deadline(routine));
   // Each repair renews the hold, so crashes in one set after another would starve all changes.
   const Duration longest_hold = 3 * patience_.settings().beat_interval();
   bulk_by_ = has_bulk() && !turn ? std::min(bulk_by_, now + longest_hold) : kNever;
@@ -195,8 +200,8 @@ void Coordinator::propose(Time now, Duration wall_time) {
   const bool bulk = turn && (roster || planner_->has_bulk());
   const size_t changes = planner_->waiting_changes();
   const Index index = log_.last().next();
-  Batch batch =
-      planner_->plan({index, now, time, silence.late(), turn ? scheduler_.epochs() : 0, unready()});
+  Batch batch = planner_->plan(
+      {index, now, time, silence.late(), turn ? scheduler_.epochs() : 0, unready(), routine});
   repair_timer_.note(now, batch);
   if (ousted_at_ != Index() && ousted_at_ <= leases_over_at_ && next_entry_.empty() &&
       batch.changes.empty() && !applier_.directory().ended()) {
@@ -364,7 +369,8 @@ Time Coordinator::deadline(Time now) const {
   // A roster request that could not be granted in its turn is looked at again with the next beat.
   const bool waiting = planner_->has_bulk() || (has_bulk() && now < scheduler_.turn());
   return std::min({routine, next_entry_.empty() ? judge_.deadline(now) : judge_.deaths_due(now),
-                   next_entry_.deadline(), planner_->deadline(),
+                   next_entry_.deadline(), planner_->deadline(false),
+                   pace_.deadline(now, !next_entry_.empty()),
                    waiting ? std::max(scheduler_.turn(), bulk_after()) : kNever});
 }
 

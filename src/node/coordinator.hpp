@@ -11,6 +11,7 @@
 #include "node/lease_grantor.hpp"
 #include "node/lost_supervisors.hpp"
 #include "node/next_entry.hpp"
+#include "node/pace.hpp"
 #include "node/repair_timer.hpp"
 #include "node/scheduler.hpp"
 #include "overlay/message.hpp"
@@ -91,6 +92,7 @@ class Coordinator {
   Expiry expiry_;
   LostSupervisors lost_supervisors_;
   Scheduler scheduler_;
+  Pace pace_;
   Duration startup_spent_{};  // under earlier coordinators
   Index retired_seen_at_;
   Index ousted_at_;  // the last entry that waits for leases, until their end is logged; otherwise 0

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "base/lists.hpp"
 #include "directory/holders.hpp"
 #include "directory/offer.hpp"
 #include "planning/interleaved.hpp"
@@ -148,7 +149,8 @@ void Meetings::count(const Arrival& arrival, const View& view, Time now, const I
   take_least(open, arrival);
   if (open.opened == kNever) start_clock(open, now);
   open.opened = std::min(open.opened, now);
-  if (open.missing == 0 && missing_before > 0) complete_.push_back(name);
+  if (open.missing == 0 && missing_before > 0)
+    (open.meeting == 1 ? complete_ : later_complete_).push_back(name);
 }
 
 bool Meetings::is_offered(const Open& open) const {
@@ -160,7 +162,11 @@ bool Meetings::is_offered(const Open& open) const {
   return any;
 }
 
-std::vector<Met> Meetings::take_complete(Time now) {
+std::vector<Met> Meetings::take_complete(Time now, bool later_too) {
+  if (later_too) {
+    move_onto(complete_, later_complete_);
+    later_complete_.clear();
+  }
   std::vector<Met> completed;
   for (const std::string& name : std::exchange(complete_, {})) {
     const auto place = open_.find(name);

@@ -38,10 +38,13 @@ class Meetings {
   // Counts the standing offers for the versions that have been made since the last call.
   void redeem_offers(const View& view, Time now);
 
-  // Or may be, once offers have been redeemed.
-  [[nodiscard]] bool any_complete() const { return !complete_.empty() || !unredeemed_.empty(); }
-  // Closes the meetings to which everyone has come.
-  [[nodiscard]] std::vector<Met> take_complete(Time now);
+  // Whether everyone has come to a version's first meeting, or may have, once offers are redeemed.
+  [[nodiscard]] bool any_first_complete() const {
+    return !complete_.empty() || !unredeemed_.empty();
+  }
+  [[nodiscard]] bool any_later_complete() const { return !later_complete_.empty(); }
+  // Closes the meetings to which everyone has come: all of them, or only versions' first ones.
+  [[nodiscard]] std::vector<Met> take_complete(Time now, bool later_too);
   [[nodiscard]] std::vector<StuckMeeting> stuck(Time now);
   // At the meetings of versions that have a vacancy.
   [[nodiscard]] IdSet arrived_in_vain() const;
@@ -107,7 +110,9 @@ class Meetings {
   IdTable<std::vector<Release>, WordNumber> releases_;  // the last of each process
   IdSet truants_;  // who have been named since overdue meetings were last judged
   std::set<std::string> unredeemed_;
-  std::vector<std::string> complete_;  // some may have been cancelled since
+  // The names of first meetings, and of later ones. Some may have been cancelled since.
+  std::vector<std::string> complete_;
+  std::vector<std::string> later_complete_;
 };
 
 }  // namespace pset

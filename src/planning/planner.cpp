@@ -102,7 +102,7 @@ class Round {
 
   void complete_meetings() {
     state_.meetings.redeem_offers(directory_.view(), moment_.now);
-    std::vector<Met> met = state_.meetings.take_complete(moment_.now);
+    std::vector<Met> met = state_.meetings.take_complete(moment_.now, moment_.later_meetings);
     if (met.empty() || directory_.ended()) return;
     for (Met& one : met) {
       if (one.value == PSET_NO_VALUE) one.value = directory_.kept_value(one.set.name);
@@ -182,13 +182,17 @@ Batch Planner::plan(const Moment& moment) {
   state_->meetings.resume(moment.now);
   if (state_->meetings.deadline() != kNever) state_->unready.note(moment.unready, moment.now);
   const bool bulk = moment.epochs != 0 && has_bulk();
-  if (!bulk && moment.now < deadline()) return {};
+  if (!bulk && moment.now < deadline(moment.later_meetings)) return {};
   return Round(*state_, moment).run();
 }
 
 void Planner::begin_round(Time now) { state_->meetings.pause(now); }
 
-Time Planner::deadline() const { return state_->urgent_at(); }
+Time Planner::deadline(bool later_meetings) const {
+  return later_meetings && has_later_meetings() ? state_->began : state_->urgent_at();
+}
+
+bool Planner::has_later_meetings() const { return state_->meetings.any_later_complete(); }
 
 Duration Planner::startup_spent(Time now) const {
   if (!state_->startup.is_under_way() || state_->startup_due == kNever) return {};

@@ -46,7 +46,8 @@ class Planner {
     Bitmap late;         // nodes whose spares are the last choice
     // The most that bulk requests may make. With none, the batch has only what is urgent.
     uint32_t epochs = kMaxEpochsPerBatch;
-    Bitmap unready;  // nodes whose daemons may be keeping arrivals waiting
+    Bitmap unready;              // nodes whose daemons may be keeping arrivals waiting
+    bool later_meetings = true;  // false keeps those after a version's first out of the batch
   };
   // About 64 KiB and 20,480 nodes' attaches at most, unless one change is larger; the rest waits
   // for the next call. Empty, and quickly so, if there is nothing to do yet. Call it as soon as the
@@ -56,7 +57,9 @@ class Planner {
   void begin_round(Time now);
   // When plan() may have urgent work although nothing more is submitted; kNever if not. It is in
   // the past while some waits. Attaches are urgent if they are all that the job lacks.
-  [[nodiscard]] Time deadline() const;
+  [[nodiscard]] Time deadline(bool later_meetings = true) const;
+  // Whether everyone has come to some meeting that is not its version's first.
+  [[nodiscard]] bool has_later_meetings() const;
   // How much of the layout's start-up limit has gone; 0 once no set waits for its ranks.
   [[nodiscard]] Duration startup_spent(Time now) const;
   // With every batch that it has planned.

@@ -27,7 +27,7 @@ PlannerState::PlannerState(const Directory& directory, Time now)
 
 Time PlannerState::urgent_at() {
   const bool pressing = inbox.size(Urgency::kUrgent) != 0 || !deaths.empty() || !renewals.empty() ||
-                        meetings.any_complete() || has_awaited_crowd();
+                        meetings.any_first_complete() || has_awaited_crowd();
   return pressing ? began : std::min(review_at, ahead.held() ? kNever : meetings.deadline());
 }
 
