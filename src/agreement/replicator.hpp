@@ -30,6 +30,8 @@ class Replicator {
   // Its beats have long found a quorum while its entry has not, as when long packets are lost.
   [[nodiscard]] bool is_unheeded() const;
   [[nodiscard]] Duration beat_time() const { return beat_time_; }
+  [[nodiscard]] Time last_routine_beat() const { return routine_beat_at_; }
+  [[nodiscard]] Time routine_beat_due() const;
   // When a majority last answered.
   [[nodiscard]] Time quorum_at() const { return quorum_at_; }
   [[nodiscard]] bool must_step_down(Time now) const;
@@ -62,7 +64,6 @@ class Replicator {
   void tick_round(Time now, Questions& questions);
   [[nodiscard]] std::optional<Confirmation> count_round(Time now, const Segment& sent);
   void carry_asks();
-  [[nodiscard]] Time routine_beat_due() const;
   [[nodiscard]] Time beat_due() const;
   [[nodiscard]] Duration longest_gathering() const;
   [[nodiscard]] Time step_down_due() const;

@@ -206,7 +206,7 @@ struct DeclareKeeper {
 };
 
 // The word of an operator or a scheduler. The nodes' processes go in one epoch, ahead of all
-// waiting requests, and even while the job is held.
+// waiting requests but commits, and even while the job is held.
 struct DeclareDead {
   Bitmap nodes;
   PSET_FIELDS(nodes)

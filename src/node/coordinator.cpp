@@ -17,7 +17,7 @@ std::string first_batch(const Log& log, bool may_lack_commits) {
 }  // namespace
 
 Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, LeaseGrantor grantor,
-                         Time now, Duration wall_time, bool may_lack_commits)
+                         size_t quiet_work, Time now, Duration wall_time, bool may_lack_commits)
     : log_(log),
       applier_(applier),
       patience_(patience),
@@ -28,7 +28,7 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, L
       repair_timer_(applier.directory()),
       expiry_(patience.settings(), now),
       scheduler_(patience.settings()),
-      pace_(patience.settings()) {}
+      pace_(patience.settings(), quiet_work) {}
 
 void Coordinator::shorten(OustedLeases& waits) {
   grantor_.shorten(waits, applier_.index(), log_.membership().latest().seats());
@@ -163,12 +163,14 @@ void Coordinator::hand_over(Time now) {
     if (const auto* end = std::get_if<End>(&request.action);
         end && end->by_program && end->status == 0)
       judge_.hasten(now);
+    if (const auto* keep = std::get_if<Keep>(&request.action)) pace_.note(now, keep->set.name);
     planner_->submit(std::move(request));
   }
   senders.ailing = senders.alive;  // it does not show that entries reach them
   judge_.heard(senders);           // a request can overtake its node's reply to a beat
   for (const Arrival& arrival : inbox.arrivals) {
     planner_->arrive(arrival, now);
+    if (arrival.meeting > 1) pace_.note(now, arrival.set.name);
     next_entry_.note(arrival);
     repair_timer_.note(arrival);
   }
@@ -179,29 +181,27 @@ void Coordinator::propose(Time now, Duration wall_time) {
   const Membership& membership = log_.membership();
   const Silence& silence = judge_.silence();
   roster_queue_.drop_settled(now, membership.committed());
-  scheduler_.end_round(now, has_bulk());
+  scheduler_.end_round(now, has_bulk(now));
   repair_timer_.end_round(now);
   release_deaths(now);
   evict_retired();
   give_up_on_supervisors(now);
   if (bulk_from_ == kNever) hold_bulk(now);
 
-  const bool routine =
-      pace_.take_turn({.now = now,
-                       .waiting = planner_->has_later_meetings(),
-                       .repairing = planner_->has_deaths() || !next_entry_.empty()});
+  const bool routine = take_routine_turn(now);
   const bool turn = now >= bulk_after() && !planner_->has_deaths() &&
                     scheduler_.take_turn(now, now >= planner_->deadline(routine));
   // Each repair renews the hold, so crashes in one set after another would starve all changes.
   const Duration longest_hold = 3 * patience_.settings().beat_interval();
-  bulk_by_ = has_bulk() && !turn ? std::min(bulk_by_, now + longest_hold) : kNever;
+  bulk_by_ = has_bulk(now) && !turn ? std::min(bulk_by_, now + longest_hold) : kNever;
   const Duration time = next_entry_.time(wall_time);
   auto roster = turn || has_many_applicants() ? plan_roster(time) : nullptr;
-  const bool bulk = turn && (roster || planner_->has_bulk());
+  const bool bulk = turn && (roster || has_requests(now));
+  const bool serves = has_riding_commits(now) ? routine : turn;
   const size_t changes = planner_->waiting_changes();
   const Index index = log_.last().next();
   Batch batch = planner_->plan(
-      {index, now, time, silence.late(), turn ? scheduler_.epochs() : 0, unready(), routine});
+      {index, now, time, silence.late(), serves ? scheduler_.epochs() : 0, unready(), routine});
   repair_timer_.note(now, batch);
   if (ousted_at_ != Index() && ousted_at_ <= leases_over_at_ && next_entry_.empty() &&
       batch.changes.empty() && !applier_.directory().ended()) {
@@ -227,6 +227,14 @@ void Coordinator::propose(Time now, Duration wall_time) {
     hold_bulk(now);
     replicator_.sound(std::move(*alarm));
   }
+}
+
+bool Coordinator::take_routine_turn(Time now) {
+  return pace_.take_turn({.now = now,
+                          .waiting = planner_->has_later_meetings() || has_riding_commits(now),
+                          .repairing = planner_->has_deaths() || !next_entry_.empty(),
+                          .last_beat = replicator_.last_routine_beat(),
+                          .next_beat = replicator_.routine_beat_due()});
 }
 
 Batch Coordinator::take_entry(Index index) {
@@ -367,7 +375,7 @@ Time Coordinator::deadline(Time now) const {
   const Time routine = replicator_.deadline();
   if (!planner_ || !can_propose()) return routine;
   // A roster request that could not be granted in its turn is looked at again with the next beat.
-  const bool waiting = planner_->has_bulk() || (has_bulk() && now < scheduler_.turn());
+  const bool waiting = has_requests(now) || (has_bulk(now) && now < scheduler_.turn());
   return std::min({routine, next_entry_.empty() ? judge_.deadline(now) : judge_.deaths_due(now),
                    next_entry_.deadline(), planner_->deadline(false),
                    pace_.deadline(now, !next_entry_.empty()),

@@ -22,8 +22,8 @@ namespace pset {
 class Coordinator {
  public:
   // `wall_time` is the time since the Unix epoch. One that `may_lack_commits` skips versions.
-  Coordinator(Log& log, const Applier& applier, Patience& patience, LeaseGrantor grantor, Time now,
-              Duration wall_time, bool may_lack_commits);
+  Coordinator(Log& log, const Applier& applier, Patience& patience, LeaseGrantor grantor,
+              size_t quiet_work, Time now, Duration wall_time, bool may_lack_commits);
   [[nodiscard]] Term term() const { return replicator_.term(); }
   [[nodiscard]] Judge& judge() { return judge_; }
   void shorten(OustedLeases& waits);
@@ -58,7 +58,17 @@ class Coordinator {
   void hand_over(Time now);
   void propose(Time now, Duration wall_time);
   [[nodiscard]] Batch take_entry(Index index);
-  [[nodiscard]] bool has_bulk() const { return planner_->has_bulk() || !roster_queue_.empty(); }
+  [[nodiscard]] bool has_riding_commits(Time now) const {
+    return planner_->has_only_commits() && pace_.is_busy(now);
+  }
+  // These two leave out the commits that wait for a Beat.
+  [[nodiscard]] bool has_requests(Time now) const {
+    return planner_->has_bulk() && !has_riding_commits(now);
+  }
+  [[nodiscard]] bool has_bulk(Time now) const {
+    return has_requests(now) || !roster_queue_.empty();
+  }
+  [[nodiscard]] bool take_routine_turn(Time now);
   [[nodiscard]] Duration longest_wait_for_arrivals() const;
   void hold_bulk(Time now);
   [[nodiscard]] Time bulk_after() const;

@@ -25,6 +25,7 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
     : self_(std::move(config.self)),
       wall_offset_(config.wall_offset),
       leased_family_(config.leased_family),
+      quiet_work_(config.quiet_work),
       log_(Membership(self_.address, config.incarnation, config.hosts,
                       std::move(config.roster_maker)),
            recovered, disk, config.unwritten_bytes),
@@ -423,8 +424,8 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
 
 void Node::Machine::take_office(Time now) {
   coordinator_.emplace(log_, applier_, patience_,
-                       LeaseGrantor(patience_.settings(), clock_, leased_family_), now, wall_time(),
-                       election_.may_lack_commits());
+                       LeaseGrantor(patience_.settings(), clock_, leased_family_), quiet_work_, now,
+                       wall_time(), election_.may_lack_commits());
   drop_lapse(self_.address);
   // Counts from before a longer gap may be of another silence.
   if (in_touch()) coordinator_->inherit(bulletin_, now - bulletin_at_);

@@ -74,6 +74,7 @@ class Node::Machine {
   Host self_;
   Duration wall_offset_;
   Family leased_family_;
+  size_t quiet_work_;
   Outbox outbox_;
   Log log_;
   RunningClock clock_;

@@ -19,6 +19,7 @@
 #include "directory/family.hpp"
 #include "node/compactor.hpp"
 #include "node/message.hpp"
+#include "node/pace.hpp"
 
 namespace pset {
 
@@ -48,7 +49,8 @@ struct NodeConfig {
   Family leased_family = family_named(kLaunchersFamily);
   // That the daemon has used since its start. It tells a busy coordinator from a starved one.
   std::function<Duration()> processor_time = [] { return Duration(); };
-  bool diskless = false;  // its log is in memory
+  bool diskless = false;                 // its log is in memory
+  size_t quiet_work = Pace::kQuietWork;  // the simulator's jobs have too few sets to pass that
 };
 
 struct Applied {

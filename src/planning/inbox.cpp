@@ -1,5 +1,6 @@
 #include "planning/inbox.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace pset {
@@ -45,6 +46,7 @@ void Inbox::enqueue(Request request) {
   followers_ += count_of(request) - 1;
   waiting_bytes_ += weight_of(request);
   if (is_forced_drain(request)) ++forced_drains_;
+  if (std::holds_alternative<Keep>(request.action)) ++commits_;
   queue(urgency_of(request)).push_back(std::move(request));
 }
 
@@ -55,6 +57,7 @@ Request Inbox::pop(Urgency kind, Index index) {
   queue(kind).pop_front();
   waiting_bytes_ -= weight_of(oldest);
   if (is_forced_drain(oldest)) --forced_drains_;
+  if (std::holds_alternative<Keep>(oldest.action)) --commits_;
   followers_ -= count_of(oldest) - 1;
   answered_.push_back({oldest.id, count_of(oldest), index});
   if (answered_.size() > kRememberedOutcomes) {
@@ -64,6 +67,16 @@ Request Inbox::pop(Urgency kind, Index index) {
     answered_.pop_front();
   }
   return oldest;
+}
+
+size_t Inbox::advance_commits(const std::function<bool(const Keep&)>& chosen) {
+  const auto is_chosen = [&](const Request& request) {
+    const auto* keep = std::get_if<Keep>(&request.action);
+    return keep != nullptr && chosen(*keep);
+  };
+  std::deque<Request>& changes = queue(Urgency::kChange);
+  if (std::ranges::none_of(changes, is_chosen)) return 0;
+  return std::stable_partition(changes.begin(), changes.end(), is_chosen) - changes.begin();
 }
 
 void Inbox::drop_attaches(NodeId node) {

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <unordered_map>
 
 #include "directory/request.hpp"
@@ -29,6 +30,9 @@ class Inbox {
   [[nodiscard]] bool has_forced_drain() const { return forced_drains_ != 0; }
   // Takes the oldest request of its kind, whose outcome will be in entry `index`.
   [[nodiscard]] Request pop(Urgency kind, Index index);
+  [[nodiscard]] bool has_commits() const { return commits_ != 0; }
+  // Moves the commits that `chosen` picks ahead of all other changes. Returns how many they are.
+  [[nodiscard]] size_t advance_commits(const std::function<bool(const Keep&)>& chosen);
   // Forgets the node's waiting attaches as if they had been lost on the way.
   void drop_attaches(NodeId node);
 
@@ -52,6 +56,7 @@ class Inbox {
   size_t waiting_bytes_ = 0;
   size_t followers_ = 0;
   size_t forced_drains_ = 0;
+  size_t commits_ = 0;
   std::deque<Answered> answered_;  // every outcome in an entry after floor_, and maybe more
   // Those waiting and those answered: a bit for each, by the id's upper 58 bits.
   std::unordered_map<uint64_t, uint64_t> known_;

@@ -12,6 +12,9 @@
 namespace pset {
 namespace {
 
+// So many commits leave room for the urgent work that they go ahead of.
+constexpr size_t kMostEarlyCommits = 512;
+
 // Chooses what goes into one batch, and in what order.
 class Round {
  public:
@@ -22,6 +25,7 @@ class Round {
     const bool bulk = moment_.epochs != 0;
     const bool last_call = state_.startup.is_under_way() && moment_.now >= state_.startup_due;
     const bool awaited = last_call || state_.has_awaited_crowd();
+    if (state_.inbox.has_commits()) save_commits();
     take_deaths();
     take_absentees();
     broken_blocks_.for_each([&](NodeId node) { batch_.depart_block(node, Cause::kNeighbour); });
@@ -57,6 +61,44 @@ class Round {
     batch_.settle();
     serve(state_.inbox.pop(kind, moment_.index), state_, moment_, batch_);
     batch_.settle();
+  }
+
+  // A commit fails once its version is superseded, and its checkpoint is then lost. So one that
+  // waits goes ahead of whatever may end that version. Other sets' commits stay out of a repair's
+  // entry, which could not wait for arrivals with their outcomes in it.
+  void save_commits() {
+    std::map<std::string, bool> doomed;
+    serve_commits([&](const Keep& keep) {
+      const auto [known, fresh] = doomed.try_emplace(keep.set.name);
+      if (fresh) known->second = is_doomed(keep.set.name);
+      return known->second;
+    });
+    if (may_end_any_version()) serve_commits([](const Keep& /*keep*/) { return true; });
+  }
+
+  void serve_commits(const std::function<bool(const Keep&)>& chosen) {
+    size_t count = state_.inbox.advance_commits(
+        [&](const Keep& keep) { return chosen(keep) && state_.is_current(keep.set); });
+    for (; count > 0 && early_commits_ < kMostEarlyCommits; --count, ++early_commits_) {
+      serve(state_.inbox.pop(Urgency::kChange, moment_.index), state_, moment_, batch_);
+      batch_.writer().close();
+    }
+  }
+
+  [[nodiscard]] bool is_doomed(const std::string& name) const {
+    const SetPointer set = directory_.view().find(name);
+    if (!set) return false;
+    // A rank of a block takes its neighbours along, and they may be in any set.
+    const auto ends_it = [&](const auto& death) {
+      return set->members.rank_of(death.first) || directory_.is_in_block(death.first);
+    };
+    return state_.renewals.contains(set->id) || std::ranges::any_of(state_.deaths, ends_it);
+  }
+
+  // Whether work waits whose effects on the sets are known only once it has been planned.
+  [[nodiscard]] bool may_end_any_version() const {
+    return state_.inbox.size(Urgency::kUrgent) + state_.inbox.size(Urgency::kComingOrGoing) != 0 ||
+           moment_.now >= std::min(state_.review_at, state_.meetings.deadline());
   }
 
   void take_deaths() {
@@ -126,6 +168,7 @@ class Round {
   const Planner::Moment& moment_;
   OpenBatch batch_;
   Bitmap broken_blocks_;
+  size_t early_commits_ = 0;
 };
 
 }  // namespace
@@ -150,6 +193,11 @@ size_t Planner::room() const { return state_->inbox.room(); }
 void Planner::submit(Request request) {
   const Renew* renew = std::get_if<Renew>(&request.action);
   if (renew == nullptr) {
+    // A member whose commit is too late may wait for that answer before it comes to its repair.
+    const auto* keep = std::get_if<Keep>(&request.action);
+    const bool routine = urgency_of(request) == Urgency::kUrgent ||
+                         (keep != nullptr && state_->is_current(keep->set));
+    state_->only_commits = routine && (state_->only_commits || !has_bulk());
     state_->inbox.push(std::move(request));
   } else if (state_->is_current(renew->set)) {
     state_->renewals.try_emplace(renew->set, request.author);
@@ -204,6 +252,8 @@ const View& Planner::view() const { return state_->ahead.view(); }
 bool Planner::has_deaths() const { return !state_->deaths.empty(); }
 
 bool Planner::has_bulk() const { return state_->has_bulk(); }
+
+bool Planner::has_only_commits() const { return state_->only_commits && has_bulk(); }
 
 size_t Planner::waiting_changes() const { return state_->inbox.size(Urgency::kChange); }
 

@@ -32,7 +32,8 @@ class Planner {
   [[nodiscard]] size_t room() const;
   void submit(Request request);
   void arrive(const Arrival& arrival, Time now);
-  // Deaths given between two plans go out as one epoch, before anything else.
+  // Deaths given between two plans go out as one epoch. Only waiting commits of the versions that
+  // they end come before them.
   void evict(const Death& death);
   void evict_node(NodeId node, Cause cause);
   // Whether evicting these nodes now would pass check_dispensable(). Never while deaths wait.
@@ -67,6 +68,8 @@ class Planner {
   [[nodiscard]] bool has_deaths() const;
   // Whether attaches, leaves or users' changes wait.
   [[nodiscard]] bool has_bulk() const;
+  // Whether some wait, and all of them are commits of versions that were current when they came.
+  [[nodiscard]] bool has_only_commits() const;
   [[nodiscard]] size_t waiting_changes() const;
 
   // Meetings that have been open for over 200 ms: the oldest, and a few dozen others in turn.

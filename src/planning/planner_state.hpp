@@ -40,6 +40,7 @@ struct PlannerState {
   Time began;
   Time startup_due = kNever;
   std::optional<size_t> lacking;  // processes, for the job to be whole; worked out when needed
+  bool only_commits = true;       // as Planner::has_only_commits(), since no bulk last waited
   bool owes_epoch = false;        // to processes that have come
   Time partial_fill_at{};         // the next, at the earliest
   Time no_swap_until;

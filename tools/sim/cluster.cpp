@@ -176,6 +176,7 @@ bool Cluster::in_minority_since(Machine machine, Time since) const {
 
 void Cluster::configure(NodeConfig& config) {
   config.reinstate = shape_.reinstate;
+  config.quiet_work = shape_.quiet_work;
   if (!shape_.giant) config.leased_family = Family();
   if (ledger_.last() > Index()) {
     for (const Machine machine : {voters().back(), voters()[voters().size() / 2]}) {

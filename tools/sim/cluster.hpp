@@ -28,6 +28,7 @@ struct Shape {
   uint32_t nodes_per_link = 0;       // so many machines in a row share a link; 0: none do
   uint32_t no_link_local_every = 0;  // the last of so many in a row has no IPv6; 0: all have
   bool shares_rosters = false;       // or else memory grows with the square of the nodes
+  size_t quiet_work = Pace::kQuietWork;
   // Daemons share what they can, and nothing is checked that would cost each of them the whole job.
   bool giant = false;
 };

@@ -49,6 +49,7 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
   shape.has_arp = random.chance(0.9);
   shape.nodes_per_link = random.pick<uint32_t>({0, 3, 5, kMaxNodes, kMaxNodes, kMaxNodes});
   shape.no_link_local_every = random.pick({0, 0, 0, 3});
+  shape.quiet_work = random.pick<size_t>({0, 1, Pace::kQuietWork});
   if (shape.nodes >= kLargeJob) {
     shape.compaction = {};  // a snapshot for each entry costs the square of the nodes
     shape.shares_rosters = true;

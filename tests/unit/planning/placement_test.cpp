@@ -272,7 +272,8 @@ TEST(Drain, IsRefusedIfASetWouldShrinkToNothing) {
 TEST_F(Placement, NodesDeclaredDeadGoInOneEpochUnderAHoldAndAheadOfOtherRequests) {
   add_spares({1, 3, 4}, 4);
   ASSERT_THAT(job.ask(Hold{}), IsOk());
-  const RequestId earlier = job.send(Keep{at("world", 1), 7}).id;
+  const RequestId earlier =
+      job.send(Publish{{{.kind = EditKind::kDelete, .set = at("world", 1)}}}).id;
   job.send(Attach{.spare = true}, 0, 1);
   Bitmap nodes;
   for (const uint32_t node : {1, 2}) nodes.set(NodeId(node));
@@ -282,7 +283,16 @@ TEST_F(Placement, NodesDeclaredDeadGoInOneEpochUnderAHoldAndAheadOfOtherRequests
   EXPECT_THAT(nodes_of({4, 7, 8, 11}), ElementsAre(3, 3, 4, 4));
   EXPECT_FALSE(job.directory.has_live_processes(NodeId(1)));
   EXPECT_EQ(job.directory.processes().departure(ProcessId(5)), Cause::kNodeDead);
-  EXPECT_EQ(job.outcomes.find(earlier)->second.status, PSET_SUPERSEDED);
+  EXPECT_EQ(job.outcomes.find(earlier)->second.status, PSET_CONFLICT);
+}
+
+TEST_F(Placement, OnlyACommitThatWaitsGoesAheadOfNodesDeclaredDead) {
+  const RequestId earlier = job.send(Keep{at("world", 1), 7}).id;
+  Bitmap nodes;
+  nodes.set(NodeId(1));
+  EXPECT_THAT(job.ask(DeclareDead{nodes}, 0, 4), IsOk());
+  EXPECT_EQ(job.outcomes.find(earlier)->second.status, PSET_OK);
+  EXPECT_EQ(job.batch(job.applied()).changes.at(1).origin, NodeId(4));
 }
 
 TEST_F(Placement, EachProcessKeepsTheBootThatItAttachedUnder) {

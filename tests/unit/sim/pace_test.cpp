@@ -28,5 +28,93 @@ TEST_F(QuietJob, AMemberThatWaitsAtAnotherMeetingDoesNotHoldUpItsRepair) {
   EXPECT_TRUE(answered_at_once(stage_.start(*ranks_[0], pair)));
 }
 
+TEST_F(QuietJob, ABarrierInALoopNeverWaitsForABeat) {
+  for (int step = 0; step < 500; ++step) {
+    const Pending first_set = meet(0);
+    const Pending second_set = meet(1);
+    ASSERT_TRUE(answered_at_once(first_set) && answered_at_once(second_set)) << step;
+    stage_.run_for(1ms);
+  }
+}
+
+// Here the work of two sets is enough to make the job busy.
+class BusyJob : public Ensemble {
+ protected:
+  BusyJob() : Ensemble(busy_shape()) {
+    for (const Pending& done : {commit(2, 1), commit(3, 1)}) stage_.finish(done);
+    await_beat();
+  }
+
+  static Shape busy_shape() {
+    Shape busy = shape();
+    busy.quiet_work = 1;
+    return busy;
+  }
+};
+
+TEST_F(BusyJob, MeetingsAndCommitsShareOneEntryWithTheNextBeat) {
+  const uint64_t before = entries();
+  std::vector<Pending> calls;
+  for (uint32_t set = 0; set < kSets; ++set) {
+    calls.push_back(set % 2 == 0 ? meet(set) : commit(set, 7));
+    stage_.run_for(10ms);
+  }
+  EXPECT_EQ(entries(), before);
+  await_beat();
+  for (const Pending& call : calls) EXPECT_TRUE(call->has_value());
+  EXPECT_EQ(entries(), before + 1);
+}
+
+TEST_F(BusyJob, APublishDoesNotWaitForTheBeat) {
+  commit(0, 7);
+  EXPECT_TRUE(answered_at_once(stage_.start(*ranks_[2], create("new"))));
+}
+
+TEST_F(BusyJob, ItIsQuietAgainAfterASecond) {
+  stage_.run_for(1s);
+  await_beat();
+  EXPECT_TRUE(answered_at_once(meet(0)));
+}
+
+TEST_F(BusyJob, ACommitThatWaitsIsNotOvertakenByItsOwnSetsRepair) {
+  const Pending saved = commit(0, 7);
+  stage_.run_for(10ms);
+  ASSERT_FALSE(saved->has_value());
+  crash_in(0);
+  EXPECT_EQ(stage_.finish(saved).status, PSET_OK);
+  rebuild(kSpare, 0);
+  EXPECT_EQ(stage_.finish(rebuild(0, 0)).value, 7);
+}
+
+TEST_F(BusyJob, NorIsItByARenewalOrALeave) {
+  const Pending renewed = commit(0, 7);
+  const Pending left = commit(1, 7);
+  stage_.run_for(10ms);
+  stage_.start(*ranks_[1], RebuildCall{"m0", PSET_NO_VALUE, Version(1)});
+  stage_.run_for(10ms);
+  ASSERT_FALSE(left->has_value());
+  stage_.start(*ranks_[3], LeaveCall{});
+  EXPECT_EQ(stage_.finish(renewed).status, PSET_OK);
+  EXPECT_EQ(stage_.finish(left).status, PSET_OK);
+}
+
+TEST_F(BusyJob, AnotherSetsCommitStaysOutOfARepair) {
+  const Pending other = commit(1, 7);
+  rebuild(kSpare, 0);
+  stage_.run_for(10ms);
+  const uint64_t before = entries();
+  crash_in(0);
+  EXPECT_TRUE(answered_at_once(rebuild(0, 0)));
+  EXPECT_EQ(entries(), before + 1);
+  EXPECT_EQ(stage_.finish(other).status, PSET_OK);
+}
+
+TEST_F(BusyJob, ACommitThatIsTooLateIsToldSoWithoutABeat) {
+  crash_in(0);
+  const Pending late = commit(0, 7);
+  ASSERT_TRUE(stage_.eventually([&] { return late->has_value(); }, 2 * kAtOnce));
+  EXPECT_EQ(stage_.finish(late).status, PSET_SUPERSEDED);
+}
+
 }  // namespace
 }  // namespace pset::sim
