@@ -29,18 +29,30 @@ Replicator::Replicator(Log& log, Patience& patience, Time now, Duration wall_tim
   propose({.time = wall_time, .batch = std::move(batch)});
 }
 
-void Replicator::propose(Entry entry) {
+void Replicator::propose(Entry entry, std::optional<Bitmap> audience) {
   PSET_ASSERT(log_.term() == term_ && !unsent_);
+  audience_ = std::move(audience);
   entry.term = term_;
   entry.committed = log_.commit();
   unsent_ = std::make_shared<const Entry>(std::move(entry));
   log_.append(unsent_);
 }
 
+void Replicator::sound(Alarm alarm, const std::optional<Bitmap>& audience) {
+  unsounded_ = std::make_shared<const Alarm>(std::move(alarm));
+  must_tell(audience);
+}
+
+void Replicator::must_tell(const std::optional<Bitmap>& audience) {
+  if (!audience) untold_.reset();
+  if (audience && untold_) untold_->merge(*audience);
+}
+
 // While asks keep coming, as in a storm, one beat can serve them all.
 void Replicator::ask(Time now, Ticket ticket, bool last, uint32_t readers) {
   asked_ = std::max(asked_, ticket);
   if (readers == 0) return;
+  read_ = std::max(read_, ticket);
   if (readers_ == 0) first_ask_at_ = now;
   readers_ += readers;
   const Duration longest = longest_gathering();
@@ -107,6 +119,7 @@ std::optional<Confirmation> Replicator::count_round(Time now, const Segment& sen
   if (sent.last() <= log_.commit()) return std::nullopt;
   quorum_at_ = now;
   log_.commit_through(sent.last());
+  must_tell(audience_);
   if (in_round_ <= confirmed_) return std::nullopt;
   confirmed_ = in_round_;
   if (confirmed_ == asked_) carry_asks();
@@ -142,7 +155,10 @@ void Replicator::tick(Time now, uint32_t standing, const std::function<Bulletin(
   if (now < beat_due()) return;
 
   const bool routine = now + longest_gathering() >= routine_beat_due();
-  if (routine) routine_beat_at_ = now;
+  if (routine) {
+    routine_beat_at_ = now;
+    announced_to_all_ = log_.commit();
+  }
   if (log_.commit() >= first_ && asked_ > in_beat_) carry_asks();
   // With nearly all of a large roster in good standing, a part of it is enough for a quorum.
   const uint32_t voters = log_.membership().audience().count();
@@ -153,6 +169,9 @@ void Replicator::tick(Time now, uint32_t standing, const std::function<Bulletin(
 }
 
 void Replicator::tick_round(Time now, Questions& questions) {
+  // An answer to 'latest' names a commit, and its reader's daemon may be in no audience.
+  if (read_ != Ticket() && log_.commit() > announced_to_all_) untold_.reset();
+  if (read_ <= confirmed_) read_ = {};
   if (!idle() && (unsent_ || now >= repeat_round_at_)) {
     // A repeat has no entry: whoever lacks it pulls it.
     Segment round = segment();
@@ -164,9 +183,13 @@ void Replicator::tick_round(Time now, Questions& questions) {
     }
     questions.push_back({Append{std::move(round)}});
     repeat_round_at_ = now + 2 * patience_.for_reply();
-  } else if (log_.commit() > announced_ || unsounded_) {
-    questions.push_back({Decision{segment(), std::exchange(unsounded_, nullptr)}});
+    announced_to_all_ = log_.commit();
+  } else if (log_.commit() > announced_ || unsounded_ || !untold_) {
+    if (!untold_) announced_to_all_ = log_.commit();
+    questions.push_back(
+        {Decision{segment(), std::exchange(unsounded_, nullptr), std::move(untold_)}});
   }
+  untold_ = Bitmap();
   announced_ = log_.commit();
 }
 

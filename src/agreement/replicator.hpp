@@ -36,10 +36,11 @@ class Replicator {
   [[nodiscard]] Time quorum_at() const { return quorum_at_; }
   [[nodiscard]] bool must_step_down(Time now) const;
 
-  // Only when idle. It fills in the entry's term and commit index.
-  void propose(Entry entry);
-  // Only when idle. It goes to everyone with the next tick.
-  void sound(Alarm alarm) { unsounded_ = std::make_shared<const Alarm>(std::move(alarm)); }
+  // Only when idle. It fills in the entry's term and commit index. Only the seats of
+  // `audience` need be told of its commit at once, and nothing there means all of them.
+  void propose(Entry entry, std::optional<Bitmap> audience = {});
+  // Only when idle. It goes to that audience with the next tick.
+  void sound(Alarm alarm, const std::optional<Bitmap>& audience = {});
   // The ask stands for so many `readers`; with none, it waits for a wave that goes out anyway.
   // `last` says that no more asks are expected, so that the beat need not wait for any.
   void ask(Time now, Ticket ticket, bool last, uint32_t readers = 1);
@@ -64,6 +65,7 @@ class Replicator {
   void tick_round(Time now, Questions& questions);
   [[nodiscard]] std::optional<Confirmation> count_round(Time now, const Segment& sent);
   void carry_asks();
+  void must_tell(const std::optional<Bitmap>& audience);
   [[nodiscard]] Time beat_due() const;
   [[nodiscard]] Duration longest_gathering() const;
   [[nodiscard]] Time step_down_due() const;
@@ -76,7 +78,10 @@ class Replicator {
   std::shared_ptr<const Alarm> unsounded_;
   Time round_began_ = kNever;
   Time repeat_round_at_{};
-  Index announced_;  // the commit index that the roster has been told
+  std::optional<Bitmap> audience_;           // of the round under way
+  std::optional<Bitmap> untold_ = Bitmap();  // the audience of the next Decision
+  Index announced_;                          // the commit index that its audience has been told
+  Index announced_to_all_;                   // and the one that the whole roster has been told
   Time quorum_at_;
   Tally gathered_;                      // the yeses to all beats since whole_at_
   Time whole_at_;                       // when such yeses last added up to a quorum
@@ -90,6 +95,7 @@ class Replicator {
   Ticket in_beat_;   // the newest ticket that a beat carries
   Ticket in_round_;  // the newest when the last round began
   Ticket confirmed_;
+  Ticket read_;  // the newest for which a reader waits; 0 once that is confirmed and announced
   uint64_t readers_ = 0;        // that no beat carries yet
   Time first_ask_at_{};         // of those
   Time gathered_at_{};          // when to stop waiting for more of them

@@ -146,7 +146,8 @@ struct Beat {
 struct Decision {
   Segment log;
   std::shared_ptr<const Alarm> alarm;  // of the entry after `log`; mostly null
-  PSET_FIELDS(log, alarm)
+  std::optional<Bitmap> audience;      // the only seats that it need reach; nothing means all
+  PSET_FIELDS(log, alarm, audience)
 };
 
 // A candidate's report that it found no quorum, for `pset status`.

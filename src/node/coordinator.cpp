@@ -4,6 +4,7 @@
 
 #include "base/hash.hpp"
 #include "base/lists.hpp"
+#include "node/audience.hpp"
 #include "node/version_skip.hpp"
 
 namespace pset {
@@ -218,14 +219,17 @@ void Coordinator::propose(Time now, Duration wall_time) {
       log_.recorded_commit(log_.last()) < membership.committed_index() &&
       membership.committed().voters().count() < membership.committed().seats();
   if (roster || after_retirement || now >= next_entry_.deadline()) {
+    const Batch entry = take_entry(index);
+    auto told = roster || after_retirement ? std::nullopt : audience(entry);
     replicator_.propose({.time = time,
                          .roster = std::move(roster),
-                         .batch = encode(take_entry(index)),
-                         .stages = repair_timer_.begin_round(now)});
+                         .batch = encode(entry),
+                         .stages = repair_timer_.begin_round(now)},
+                        std::move(told));
     planner_->begin_round(now);
   } else if (alarm) {
     hold_bulk(now);
-    replicator_.sound(std::move(*alarm));
+    replicator_.sound(std::move(*alarm), audience(next_entry_.batch()));
   }
 }
 
@@ -235,6 +239,11 @@ bool Coordinator::take_routine_turn(Time now) {
                           .repairing = planner_->has_deaths() || !next_entry_.empty(),
                           .last_beat = replicator_.last_routine_beat(),
                           .next_beat = replicator_.routine_beat_due()});
+}
+
+std::optional<Bitmap> Coordinator::audience(const Batch& batch) const {
+  return audience_of(batch, applier_.directory(), planner_->view(), log_.membership().committed(),
+                     patience_.settings());
 }
 
 Batch Coordinator::take_entry(Index index) {

@@ -58,6 +58,7 @@ class Coordinator {
   void hand_over(Time now);
   void propose(Time now, Duration wall_time);
   [[nodiscard]] Batch take_entry(Index index);
+  [[nodiscard]] std::optional<Bitmap> audience(const Batch& batch) const;
   [[nodiscard]] bool has_riding_commits(Time now) const {
     return planner_->has_only_commits() && pace_.is_busy(now);
   }

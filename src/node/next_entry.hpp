@@ -37,6 +37,7 @@ class NextEntry {
   [[nodiscard]] Time deadline() const { return empty() ? kNever : due_; }
   // The entry has one time, so all of its batches must be planned for that of the first.
   [[nodiscard]] Duration time(Duration wall_time) const { return empty() ? wall_time : time_; }
+  [[nodiscard]] const Batch& batch() const { return batch_; }
   [[nodiscard]] Batch take() { return std::exchange(batch_, {}); }
 
  private:

@@ -89,6 +89,12 @@ void Relay::spread(Time now, Passage& passage, Arc arc, Reach reach) {
   if (arc.end - arc.begin <= 1 || passage.served.size() == kMaxParents) return;
   if (!add_once(passage.served, arc)) return;
   std::vector<Child> children = tree_.children(now, arc, passage.wave->origin);
+  if (const auto* decision = std::get_if<Decision>(&passage.wave->question);
+      decision && decision->audience) {
+    std::erase_if(children, [&](const Child& child) {
+      return !tree_.holds_any(child.arc, *decision->audience);
+    });
+  }
   if (reach == Reach::kMajority) {
     std::stable_partition(children.begin(), children.end(),
                           [&](const Child& child) { return !tree_.late(child.arc); });

@@ -43,6 +43,10 @@ std::span<const NodeId> Tree::members(Arc arc) {
           std::ranges::lower_bound(ring_, arc.end, std::less<>(), ring_key)};
 }
 
+bool Tree::holds_any(Arc arc, const Bitmap& seats) {
+  return std::ranges::any_of(members(arc), [&](NodeId seat) { return seats.test(seat); });
+}
+
 Address Tree::address_of(NodeId node) const {
   const Membership& membership = membership_;
   return membership.audience().test(node) ? membership.latest().host(node).address : Address();

@@ -29,6 +29,7 @@ class Tree {
   // Whom to send a wave that this daemon must spread over `arc`. The origin is left out.
   [[nodiscard]] std::vector<Child> children(Time now, Arc arc, NodeId origin);
   [[nodiscard]] size_t seats_in(Arc arc) { return members(arc).size(); }
+  [[nodiscard]] bool holds_any(Arc arc, const Bitmap& seats);
   // Daemons to pass over when a relay is first chosen.
   void avoid(Bitmap nodes) { avoided_ = std::move(nodes); }
 

@@ -177,7 +177,7 @@ bool Cluster::in_minority_since(Machine machine, Time since) const {
 void Cluster::configure(NodeConfig& config) {
   config.reinstate = shape_.reinstate;
   config.quiet_work = shape_.quiet_work;
-  if (!shape_.giant) config.leased_family = Family();
+  if (shape_.leases && !shape_.giant) config.leased_family = Family();
   if (ledger_.last() > Index()) {
     for (const Machine machine : {voters().back(), voters()[voters().size() / 2]}) {
       if (machine >= shape_.nodes && address_of(machine) != config.self.address)
@@ -225,7 +225,7 @@ void Cluster::applied(Machine machine, const Applied& applied) {
     if (on_change) on_change(change);
     if (change.hold) held_ = change.hold->held;
   }
-  if (!shape_.giant) leases_.committed(applied, ledger_, sets_);
+  if (shape_.leases && !shape_.giant) leases_.committed(applied, ledger_, sets_);
 }
 
 void Cluster::reached(Moment moment, Machine machine) const {

@@ -29,6 +29,7 @@ struct Shape {
   uint32_t no_link_local_every = 0;  // the last of so many in a row has no IPv6; 0: all have
   bool shares_rosters = false;       // or else memory grows with the square of the nodes
   size_t quiet_work = Pace::kQuietWork;
+  bool leases = true;  // processes count as launchers' slots, whose leases are awaited and checked
   // Daemons share what they can, and nothing is checked that would cost each of them the whole job.
   bool giant = false;
 };

@@ -50,6 +50,7 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
   shape.nodes_per_link = random.pick<uint32_t>({0, 3, 5, kMaxNodes, kMaxNodes, kMaxNodes});
   shape.no_link_local_every = random.pick({0, 0, 0, 3});
   shape.quiet_work = random.pick<size_t>({0, 1, Pace::kQuietWork});
+  shape.leases = random.chance(0.85);
   if (shape.nodes >= kLargeJob) {
     shape.compaction = {};  // a snapshot for each entry costs the square of the nodes
     shape.shares_rosters = true;

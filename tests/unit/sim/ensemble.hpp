@@ -14,7 +14,8 @@ class Ensemble : public ::testing::Test {
   // This is well under the time for which a repair waits for arrivals, and under a Beat.
   static constexpr Duration kAtOnce = 15ms;
 
-  static Shape shape() { return {.nodes = 24, .settings = {.fanout = 4}}; }
+  // With leases, each crash would oust a node, and that concerns everybody.
+  static Shape shape() { return {.nodes = 24, .settings = {.fanout = 4}, .leases = false}; }
 
   explicit Ensemble(const Shape& chosen = shape()) : stage_(chosen, layout()) {
     const Machines machines = stage_.cluster.all_but({stage_.coordinator()});
