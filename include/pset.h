@@ -145,6 +145,12 @@ pset_status pset_meet(pset_process* process, const pset_set* set, int64_t value,
  * a process that pset_check has told it is out of touch, since its peers have not stopped. */
 pset_status pset_rebuild(pset_process* process, const char* name, int64_t value,
                          uint64_t newer_than, int64_t timeout_ms, pset_result* result);
+/* For a spare of a pool that serves many sets: waits until the process is a member of any set whose
+ * name starts with `prefix`, and rebuilds on that with no value. pset_set_name(result->set) tells
+ * which. NULL or "" stands for all names. Of several such sets, it takes one that has met before,
+ * and then the largest. */
+pset_status pset_rebuild_any(pset_process* process, const char* prefix, int64_t timeout_ms,
+                             pset_result* result);
 
 /* From now on this process counts as having come, with no value, to the first meeting on every
  * version of `name`. If all members and spares do this, a repair needs no word from any of them.
@@ -227,6 +233,8 @@ pset_status pset_meet_start(pset_process* process, const pset_set* set, int64_t 
                             int64_t timeout_ms, pset_request** request);
 pset_status pset_rebuild_start(pset_process* process, const char* name, int64_t value,
                                uint64_t newer_than, int64_t timeout_ms, pset_request** request);
+pset_status pset_rebuild_any_start(pset_process* process, const char* prefix, int64_t timeout_ms,
+                                   pset_request** request);
 pset_status pset_commit_start(pset_process* process, const char* name, uint64_t version,
                               int64_t value, int64_t timeout_ms, pset_request** request);
 pset_status pset_publish_start(pset_process* process, pset_change* change, int64_t timeout_ms,

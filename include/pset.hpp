@@ -273,6 +273,9 @@ class Process : public detail::Handle<pset_process, pset_detach> {
                  Timeout timeout = kForever) {
     return detail::call(pset_rebuild, get(), name.c_str(), value, newer_than, timeout.count());
   }
+  Result rebuild_any(const std::string& prefix = "", Timeout timeout = kForever) {
+    return detail::call(pset_rebuild_any, get(), prefix.c_str(), timeout.count());
+  }
   void follow(const std::string& name) { detail::check(pset_follow(get(), name.c_str())); }
   void offer(const std::string& name) { detail::check(pset_offer(get(), name.c_str())); }
   void commit(const std::string& name, uint64_t version, int64_t value,
@@ -308,6 +311,9 @@ class Process : public detail::Handle<pset_process, pset_detach> {
   Request rebuild_start(const std::string& name, int64_t value = PSET_NO_VALUE,
                         uint64_t newer_than = 0, Timeout timeout = kForever) {
     return start(pset_rebuild_start, name.c_str(), value, newer_than, timeout.count());
+  }
+  Request rebuild_any_start(const std::string& prefix = "", Timeout timeout = kForever) {
+    return start(pset_rebuild_any_start, prefix.c_str(), timeout.count());
   }
   Request commit_start(const std::string& name, uint64_t version, int64_t value,
                        Timeout timeout = kForever) {

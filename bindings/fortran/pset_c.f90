@@ -70,6 +70,12 @@ module pset_c
       character(kind=c_char), intent(in) :: name(*)
       integer(c_int64_t), value :: value, newer_than, timeout_ms
     end function
+    integer(c_int) function prefix_call(process, prefix, timeout_ms, out) bind(c)
+      import
+      type(c_ptr), value :: process, out
+      character(kind=c_char), intent(in) :: prefix(*)
+      integer(c_int64_t), value :: timeout_ms
+    end function
     integer(c_int) function commit_call(process, name, version, value, timeout_ms, out) bind(c)
       import
       type(c_ptr), value :: process, out
@@ -108,6 +114,7 @@ module pset_c
   procedure(handle_pair), bind(c, name='pset_check') :: c_check
   procedure(meet_call), bind(c, name='pset_meet') :: c_meet
   procedure(rebuild_call), bind(c, name='pset_rebuild') :: c_rebuild
+  procedure(prefix_call), bind(c, name='pset_rebuild_any') :: c_rebuild_any
   procedure(name_call), bind(c, name='pset_follow') :: c_follow
   procedure(name_call), bind(c, name='pset_offer') :: c_offer
   procedure(commit_call), bind(c, name='pset_commit') :: c_commit
@@ -124,6 +131,7 @@ module pset_c
   procedure(plain_call), bind(c, name='pset_wait_start') :: c_wait_start
   procedure(meet_call), bind(c, name='pset_meet_start') :: c_meet_start
   procedure(rebuild_call), bind(c, name='pset_rebuild_start') :: c_rebuild_start
+  procedure(prefix_call), bind(c, name='pset_rebuild_any_start') :: c_rebuild_any_start
   procedure(commit_call), bind(c, name='pset_commit_start') :: c_commit_start
   procedure(publish_call), bind(c, name='pset_publish_start') :: c_publish_start
   procedure(handle_pair), bind(c, name='pset_test') :: c_test

@@ -7,7 +7,7 @@ module pset_calls
   public :: pset_use_family, pset_attach, pset_leave, pset_rejoin, pset_detach, pset_end
   public :: pset_id, pset_job, pset_heartbeat, pset_describe
   public :: pset_latest, pset_lookup, pset_history, pset_wait, pset_check, pset_follow
-  public :: pset_meet, pset_rebuild, pset_offer, pset_commit, pset_keep
+  public :: pset_meet, pset_rebuild, pset_rebuild_any, pset_offer, pset_commit, pset_keep
   public :: pset_world, pset_world_save, pset_progress, pset_publish
 
 contains
@@ -182,6 +182,21 @@ contains
     integer(c_int) :: status
     status = c_rebuild(process%handle, to_c(name), or_else(value, PSET_NO_VALUE), &
                        or_else(newer_than, 0_int64), c_timeout(timeout_ms), c_loc(result))
+    call deliver(status, result, ierr, view, set, least, meeting, job_status=job_status)
+  end subroutine
+
+  subroutine pset_rebuild_any(process, prefix, set, view, least, meeting, job_status, timeout_ms, &
+                              ierr)
+    type(pset_process), intent(in) :: process
+    character(*), intent(in) :: prefix
+    type(pset_set), intent(out), optional :: set
+    type(pset_view), intent(out), optional :: view
+    integer(int64), intent(out), optional :: least, meeting
+    integer, intent(in), optional :: timeout_ms
+    integer, intent(out), optional :: job_status, ierr
+    type(c_result), target :: result
+    integer(c_int) :: status
+    status = c_rebuild_any(process%handle, to_c(prefix), c_timeout(timeout_ms), c_loc(result))
     call deliver(status, result, ierr, view, set, least, meeting, job_status=job_status)
   end subroutine
 

@@ -5,7 +5,8 @@ module pset_requests
   private
   public :: pset_attach_start, pset_leave_start, pset_rejoin_start, pset_end_start
   public :: pset_latest_start, pset_lookup_start, pset_history_start, pset_wait_start
-  public :: pset_meet_start, pset_rebuild_start, pset_commit_start, pset_publish_start
+  public :: pset_meet_start, pset_rebuild_start, pset_rebuild_any_start
+  public :: pset_commit_start, pset_publish_start
   public :: pset_test, pset_finish, pset_cancel, pset_give_back, pset_descriptor, pset_acknowledge
 
 contains
@@ -108,6 +109,16 @@ contains
     call report(c_rebuild_start(process%handle, to_c(name), or_else(value, PSET_NO_VALUE), &
                                 or_else(newer_than, 0_int64), c_timeout(timeout_ms), &
                                 c_loc(request%handle)), ierr)
+  end subroutine
+
+  subroutine pset_rebuild_any_start(process, prefix, request, timeout_ms, ierr)
+    type(pset_process), intent(in) :: process
+    character(*), intent(in) :: prefix
+    type(pset_request), intent(out), target :: request
+    integer, intent(in), optional :: timeout_ms
+    integer, intent(out), optional :: ierr
+    call report(c_rebuild_any_start(process%handle, to_c(prefix), c_timeout(timeout_ms), &
+                                    c_loc(request%handle)), ierr)
   end subroutine
 
   subroutine pset_commit_start(process, name, version, value, request, timeout_ms, ierr)

@@ -289,7 +289,7 @@ Time give_up_time(const Session& session, const OpenCall& open) {
     return std::min(open.deadline, open.started + kMajorityPatience);
   }
   const Time silent_since = std::max(open.started, session.heard);
-  if (!open.meeting_name && !std::holds_alternative<WaitCall>(open.call)) {
+  if (!open.is_patient()) {
     return std::min(open.deadline, silent_since + kPromptPatience);
   }
   if (session.forsaken_at >= open.started + kRestartPatience)

@@ -44,6 +44,12 @@ Result<Call> rebuild_call(const char* name, int64_t value, uint64_t newer_than) 
   });
 }
 
+Result<Call> rebuild_any_call(const char* prefix) {
+  if (!prefix || *prefix == '\0') return RebuildCall{.prefix = ""};
+  return checked_name(prefix).map(
+      [](std::string&& checked) -> Call { return RebuildCall{.prefix = std::move(checked)}; });
+}
+
 Result<Call> commit_call(const char* name, uint64_t version, int64_t value) {
   if (value == PSET_NO_VALUE) return fail(PSET_BAD_ARGUMENT, "PSET_NO_VALUE can't be committed");
   return checked_set_name(name, version).map([&](SetName&& set) -> Call {
@@ -260,6 +266,15 @@ pset_status pset_rebuild(pset_process* process, const char* name, int64_t value,
 pset_status pset_rebuild_start(pset_process* process, const char* name, int64_t value,
                                uint64_t newer_than, int64_t timeout_ms, pset_request** request) {
   return start(process, timeout_ms, request, [&] { return rebuild_call(name, value, newer_than); });
+}
+
+pset_status pset_rebuild_any(pset_process* process, const char* prefix, int64_t timeout_ms,
+                             pset_result* result) {
+  return run(process, timeout_ms, result, [&] { return rebuild_any_call(prefix); });
+}
+pset_status pset_rebuild_any_start(pset_process* process, const char* prefix, int64_t timeout_ms,
+                                   pset_request** request) {
+  return start(process, timeout_ms, request, [&] { return rebuild_any_call(prefix); });
 }
 
 pset_status pset_commit(pset_process* process, const char* name, uint64_t version, int64_t value,

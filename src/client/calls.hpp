@@ -76,6 +76,10 @@ struct RebuildCall {
   std::string name;
   int64_t value = PSET_NO_VALUE;
   Version newer_than;
+  // As in pset_rebuild_any. The client then fills `name` in, for as long as some set has the
+  // caller.
+  std::optional<std::string> prefix;
+  Epoch searched;  // no set from up to this epoch has the caller
 };
 struct OfferCall {
   std::string name;
@@ -132,6 +136,11 @@ struct OpenCall {
   bool blocking = false;  // its caller sleeps until the answer
   bool deferred = false;  // its next step waits for the client to catch up
 
+  // Whether it waits for what other processes do, and so for any length of time.
+  [[nodiscard]] bool is_patient() const {
+    return std::holds_alternative<WaitCall>(call) || std::holds_alternative<MeetCall>(call) ||
+           std::holds_alternative<RebuildCall>(call);
+  }
   // Whether Retries keeps its request.
   [[nodiscard]] bool is_retried() const {
     return submission &&

@@ -131,6 +131,9 @@ class Client {
   [[nodiscard]] static std::optional<Answer> check_against_offer(const OpenCall& open,
                                                                  const std::string& name);
 
+  // client_spares.cpp
+  void choose_set(OpenCall& open, RebuildCall& call);
+
   // client_vigils.cpp
   void send_vigils(Time now);
 

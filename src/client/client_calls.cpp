@@ -80,7 +80,9 @@ void Client::begin(OpenCall& open) {
           },
           [&](const LatestCall&) { open.ask = session_.queries.ask_latest(); },
           [&](const MeetCall& call) { begin_meeting(open, call.set.name); },
-          [&](const RebuildCall& call) { begin_meeting(open, call.name); },
+          [&](const RebuildCall& call) {
+            call.prefix ? interest_.widen(&open) : begin_meeting(open, call.name);
+          },
           [&](const OfferCall& call) { open.immediate = begin_offer(attachment, call.name); },
           [&](const LookupCall& call) { interest_.add(call.set.name); },
           [](const WaitCall&) {},
@@ -199,6 +201,8 @@ void Client::follow_up(Time now, OpenCall& open) {
 
 void Client::advance(Time now, OpenCall& open) {
   follow_up(now, open);
+  if (auto* any = std::get_if<RebuildCall>(&open.call); any && any->prefix && !open.immediate)
+    choose_set(open, *any);
   if (open.immediate) return;
   if (session_.forewarning.alarm() && needs_foretold(open)) hurry();
   if (const auto* lookup = std::get_if<LookupCall>(&open.call)) {
@@ -355,6 +359,10 @@ void Client::end_call(CallId id, pset_status status) {
   if (open.submission) let_go(open, open.submission->outcome && !gave_up);
   if (open.earlier)
     open.attachment->retries.put_down(open.earlier, !gave_up, session_.replica.view());
+  if (auto* any = std::get_if<RebuildCall>(&open.call); any && any->prefix) {
+    any->prefix.reset();  // An arrival that it owes is owed to the set that it has found.
+    interest_.narrow(&open);
+  }
   if (!open.meeting_name) return;
   Attendance& attendance = open.attachment->attendance;
   stirred_ = stirred_ || attendance.met_before(session_.replica.view().epoch());

@@ -59,8 +59,7 @@ std::string describe_meeting(const Session& session, const OpenCall& open) {
 Answer describe_delay(const Session& session, const OpenCall& open, Time now) {
   if (session.stage == Session::Stage::kDisconnected) return {PSET_UNREACHABLE, session.trouble};
   const pset_status status = now < open.deadline ? PSET_UNREACHABLE : PSET_TIMED_OUT;
-  if (status == PSET_UNREACHABLE &&
-      (open.meeting_name || std::holds_alternative<WaitCall>(open.call))) {
+  if (status == PSET_UNREACHABLE && open.is_patient()) {
     return {status,
             "the job's other daemons went while this node was out of touch, so it may have ended"};
   }
@@ -74,6 +73,8 @@ Answer describe_delay(const Session& session, const OpenCall& open, Time now) {
   }
   if (open.meeting_name) return {status, describe_meeting(session, open)};
   if (std::holds_alternative<WaitCall>(open.call)) return {status, "no new view came in time"};
+  if (std::holds_alternative<RebuildCall>(open.call))
+    return {status, "no set took the process in time"};
   return {status, "no answer came in time"};
 }
 

@@ -200,6 +200,10 @@ contains
 
   subroutine test_leaving_and_ending()
     integer :: old_id, job_status
+    call pset_rebuild_any(b, 'none', timeout_ms=0, ierr=ierr)
+    call expect(ierr == PSET_TIMED_OUT, 'no set has that prefix')
+    call pset_rebuild_any_start(b, 'none', request)
+    call pset_cancel(request)
     call pset_follow(b, 'land')
     call pset_follow(b, 'no name', ierr)
     call expect(ierr == PSET_BAD_ARGUMENT, 'only a name can be followed')

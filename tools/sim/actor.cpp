@@ -60,6 +60,7 @@ void Actor::join() {
     if (answer.status != PSET_OK) return timeline_.after(kRetryPause, [this] { join(); });
     if (manner_.offering) call(OfferCall{kCoupled}, kForever);
     if (manner_.watchful && !std::exchange(watching_, true)) watch();
+    if (manner_.pooled) return attend(RebuildCall{.prefix = "co"});
     rebuild(Version());
   });
 }

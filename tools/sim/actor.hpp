@@ -18,6 +18,7 @@ class Actor {
     bool offering = false;   // it makes a standing offer, and so brings no values
     bool plodding = false;   // while it computes it notices nothing, until check() is called
     bool following = false;  // it says that it cares only about the union
+    bool pooled = false;     // after each attach it finds its set as pset_rebuild_any does
   };
 
   Actor(Cluster& cluster, Process& process, Manner manner);

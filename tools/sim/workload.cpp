@@ -64,9 +64,12 @@ void Workload::start_program(Machine machine) {
   const bool plodding = pace_.chance(share_plodding_);
   if (plodding) program.take_long_steps();
   for (uint32_t count = 0; count < ranks_per_program_; ++count) {
-    const Actor::Manner manner{random_.chance(0.5), random_.chance(share_watchful_) && !plodding,
-                               random_.chance(share_offering_), plodding,
-                               pace_.chance(share_following_)};
+    const Actor::Manner manner{random_.chance(0.5),
+                               random_.chance(share_watchful_) && !plodding,
+                               random_.chance(share_offering_),
+                               plodding,
+                               pace_.chance(share_following_),
+                               pace_.chance(0.3)};
     Actor& actor = actors_.emplace_back(cluster_, program.open(next_rank_++), manner);
     if (plodding) plod(actor, Time());
   }

@@ -82,6 +82,7 @@ history_start = _start("history", c_char_p, c_uint64)
 wait_start = _start("wait")
 meet_start = _start("meet", _handle, c_int64)
 rebuild_start = _start("rebuild", c_char_p, c_int64, c_uint64)
+rebuild_any_start = _start("rebuild_any", c_char_p)
 commit_start = _start("commit", c_char_p, c_uint64, c_int64)
 publish_start = _start("publish", _handle)
 

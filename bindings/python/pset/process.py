@@ -147,6 +147,10 @@ class Process(Closable):
         return _finish(
             lambda: self.rebuild_start(name, value, newer_than=newer_than, timeout=timeout))
 
+    def rebuild_any(self, prefix: str = "", *, timeout: float | None = None) -> Meeting:
+        """Waits until a set whose name starts with `prefix` takes this spare, and rebuilds."""
+        return _finish(lambda: self.rebuild_any_start(prefix, timeout=timeout))
+
     def follow(self, name: str) -> None:
         """Says that the process cares about `name`, and spares it the wake-ups for other sets."""
         require(_native.follow(self._open(), _native.text(name)))
@@ -199,6 +203,11 @@ class Process(Closable):
                       timeout: float | None = None) -> Request[Meeting]:
         return self._start(_native.rebuild_start, request.take_meeting, timeout, _native.text(name),
                            _native.value(value), _native.unsigned(newer_than, 64))
+
+    def rebuild_any_start(self, prefix: str = "", *,
+                          timeout: float | None = None) -> Request[Meeting]:
+        return self._start(_native.rebuild_any_start, request.take_meeting, timeout,
+                           _native.text(prefix))
 
     def commit_start(self, name: str, version: int, value: int, *,
                      timeout: float | None = None) -> Request[None]:
