@@ -96,7 +96,8 @@ class World {
   }
 
   std::optional<Alarm> plan() {
-    return entry_.add(job_.now, job_.index.next(), job_.now.time_since_epoch(), job_.plan());
+    return entry_.add(job_.now, job_.now, job_.index.next(), job_.now.time_since_epoch(),
+                      job_.plan());
   }
 
   void repair(Cost& cost) {

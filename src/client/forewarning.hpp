@@ -16,7 +16,9 @@ namespace pset {
 class Forewarning {
  public:
   // Its entry must be the replica's next.
-  void hear(Alarm alarm) { alarm_ = std::move(alarm); }
+  void hear(Alarm alarm) {
+    if (!alarm_ || alarm.order() > alarm_->order()) alarm_ = std::move(alarm);
+  }
   // Call it after each entry.
   void settle(const Replica& replica);
   // Null unless one stands.

@@ -116,7 +116,7 @@ DeskEffects Desk::after_flush(Time /*now*/, const Effects& effects) {
       out.news.push_back(to_news(node_, applied.index, *applied.entry, applied.batch));
   }
   const Alarm* alarm = has_audience_ ? node_.alarm() : nullptr;
-  if (alarm && std::exchange(alarmed_, alarm->entry) != alarm->entry) {
+  if (alarm && std::exchange(alarmed_, alarm->order()) != alarm->order()) {
     out.news.push_back(to_news(*alarm));
     followers_.note(*alarm);
   }

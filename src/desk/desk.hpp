@@ -97,9 +97,9 @@ class Desk {
   DeskReplies replies_;
   std::string told_stuck_;
   std::optional<EndedJob> ended_job_;
-  EntryMark mark_;    // of the last applied entry
-  Index alarmed_;     // the entry of the last alarm that was passed on
-  Ticket confirmed_;  // the last ask for 'latest' that has been answered
+  EntryMark mark_;                    // of the last applied entry
+  std::pair<Index, size_t> alarmed_;  // the order() of the last alarm that was passed on
+  Ticket confirmed_;                  // the last ask for 'latest' that has been answered
   bool strangers_wait_ = false;
   bool replayed_ = false;      // the node has once applied all that it held
   bool has_audience_ = false;  // some client has been welcomed

@@ -7,6 +7,7 @@
 
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "directory/view.hpp"
@@ -26,6 +27,8 @@ struct Alarm {
 
   // Null if the name gets no new version.
   [[nodiscard]] const Doomed* find(std::string_view name) const;
+  // An entry's later alarm repeats its earlier one, and adds the repairs of other sets.
+  [[nodiscard]] std::pair<Index, size_t> order() const { return {entry, sets.size()}; }
   [[nodiscard]] bool evicts(ProcessId process) const;
   PSET_FIELDS(entry, leaving, sets)
 };

@@ -211,7 +211,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
   }
   if (next_entry_.empty() && !batch.changes.empty()) bulk_from_ = kNever;
   std::optional<Alarm> alarm =
-      next_entry_.add(now + longest_wait_for_arrivals(), index, wall_time, std::move(batch));
+      next_entry_.add(now, now + longest_wait_for_arrivals(), index, wall_time, std::move(batch));
   const size_t left = planner_->waiting_changes();
   if (bulk) scheduler_.begin_round(now, changes - left, left);
   // Until a later entry records that a retirement is committed, a restart needs the old roster.

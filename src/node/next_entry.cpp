@@ -40,6 +40,7 @@ void NextEntry::note(const Arrival& arrival) {
     return;
   }
   if (directory_.view().last_version(arrival.set.name) == Version()) return;
+  if (arrival.foretold == alarm_.entry && !empty()) arriving_.insert(arrival.set.name);
   Habit& habit = habits_[arrival.set.name];
   if (arrival.set.version < habit.version) return;
   if (arrival.set.version > habit.version) habit = {arrival.set.version};
@@ -47,20 +48,52 @@ void NextEntry::note(const Arrival& arrival) {
   habit.informed |= arrival.informed && arrival.meeting == 1;
 }
 
-std::optional<Alarm> NextEntry::add(Time limit, Index index, Duration wall_time, Batch batch) {
+std::optional<Alarm> NextEntry::add(Time now, Time limit, Index index, Duration wall_time,
+                                    Batch batch) {
   if (batch.changes.empty()) return std::nullopt;
-  std::optional<Alarm> alarm = empty() ? foretell(index, batch) : std::nullopt;
+  std::optional<Alarm> alarm = empty() || now < due_ ? foretell(index, batch) : std::nullopt;
   expects_meeting_ = alarm.has_value();
   const auto is_hurried = [&](const Alarm::Doomed& doomed) { return would_be_hurried(doomed.set); };
   if (alarm && std::ranges::any_of(alarm->sets, is_hurried)) alarm.reset();
-  due_ = alarm ? limit + allowance_for(*alarm, directory_.view()) : Time();
   if (empty()) {
+    due_ = alarm ? limit + allowance_for(*alarm, directory_.view()) : Time();
     time_ = wall_time;
+    arriving_.clear();
   } else {
+    // No set waits for another beyond its own limit, or for longer than its own members have taken.
+    alarm = add_to_alarm(std::move(alarm));
+    expects_meeting_ = alarm.has_value() || is_another_meeting_near(batch);
+    if (!alarm) due_ = expects_meeting_ ? std::min(due_, now + (now - alarmed_at_)) : Time();
     for (Change& change : batch.changes) change.delay = std::max(wall_time - time_, Duration());
   }
   move_onto(batch_.changes, batch.changes);
+  if (alarm) {
+    alarm_ = *alarm;
+    alarmed_at_ = now;
+  }
   return alarm;
+}
+
+// foretell() has seen to it that the two alarms have no set in common. A launcher tells a renewal
+// from a repair by whether anybody leaves, so only repairs share an alarm.
+std::optional<Alarm> NextEntry::add_to_alarm(std::optional<Alarm> more) const {
+  if (!more || more->leaving.empty() || alarm_.leaving.empty()) return std::nullopt;
+  Alarm both = alarm_;
+  move_onto(both.leaving, more->leaving);
+  move_onto(both.sets, more->sets);
+  return encode(both).size() <= kMaxAlarmBytes ? std::optional(std::move(both)) : std::nullopt;
+}
+
+// Whether the batch holds only meetings that the alarm has called, and some members have come to
+// another of those. That one would need a round of its own if the entry went now.
+bool NextEntry::is_another_meeting_near(const Batch& batch) {
+  for (const Change& change : batch.changes) {
+    if (change.met.empty() || !change.sets.empty() || !change.outcomes.empty()) return false;
+    for (const Met& met : change.met) {
+      if (arriving_.erase(met.set.name) == 0) return false;
+    }
+  }
+  return !arriving_.empty();
 }
 
 // An alarm that is cut short is a wave for nothing. So there is none for members that ask for a

@@ -2,7 +2,8 @@
 //
 // Most batches are logged at once. A repair is not, if its members are likely to stop on an Alarm:
 // it waits for their arrivals, so that the version and the meeting's outcome share one round and
-// one sync. It waits only briefly. Any other batch takes it along, and it goes at
+// one sync. It waits only briefly. Repairs of other sets join it with a further
+// alarm. Any other batch takes it along, and it goes at
 // once when a member asks to see it. journal/shorter-repair.md has the protocols that lost.
 #pragma once
 
@@ -27,7 +28,8 @@ class NextEntry {
 
   // Adds a batch that was planned for entry `index` at time(wall_time). Returns the alarm to sound,
   // if the entry is to wait, which it does until `limit` at most, or longer for a large set.
-  [[nodiscard]] std::optional<Alarm> add(Time limit, Index index, Duration wall_time, Batch batch);
+  [[nodiscard]] std::optional<Alarm> add(Time now, Time limit, Index index, Duration wall_time,
+                                         Batch batch);
   // Ends the wait, if there is one.
   void hurry() { due_ = Time(); }
 
@@ -49,12 +51,17 @@ class NextEntry {
   };
 
   [[nodiscard]] std::optional<Alarm> foretell(Index index, const Batch& batch) const;
+  [[nodiscard]] std::optional<Alarm> add_to_alarm(std::optional<Alarm> more) const;
+  [[nodiscard]] bool is_another_meeting_near(const Batch& batch);
   [[nodiscard]] bool would_be_hurried(const SetName& set) const;
 
   const Directory& directory_;
   std::map<std::string, Habit, std::less<>> habits_;
   std::set<std::string> offered_;
   Batch batch_;
+  Alarm alarm_;  // the last that was given, which is this entry's while that waits
+  Time alarmed_at_{};
+  std::set<std::string> arriving_;  // the sets to which some have come on it, and not yet all
   Duration time_{};
   Time due_{};
   bool expects_meeting_ = false;

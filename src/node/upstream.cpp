@@ -58,7 +58,7 @@ void Upstream::begin_spell() {
 }
 
 void Upstream::hear(std::shared_ptr<const Alarm> alarm) {
-  if (!alarm_ || alarm->entry > alarm_->entry) alarm_ = std::move(alarm);
+  if (!alarm_ || alarm->order() > alarm_->order()) alarm_ = std::move(alarm);
 }
 
 void Upstream::lost(Address peer) {

@@ -28,6 +28,33 @@ TEST_F(QuietJob, AMemberThatWaitsAtAnotherMeetingDoesNotHoldUpItsRepair) {
   EXPECT_TRUE(answered_at_once(stage_.start(*ranks_[0], pair)));
 }
 
+TEST_F(QuietJob, RepairsOfTwoSetsShareOneEntryWithBothOutcomes) {
+  std::vector<Pending> calls;
+  for (const uint32_t spare : {kSpare, kSpare + 1})
+    calls.push_back(stage_.start(*ranks_[spare], RebuildCall{.prefix = "m"}));
+  const uint64_t before = entries();
+  crash_in(0);
+  stage_.run_for(2ms);
+  crash_in(1);
+  stage_.run_for(4ms);
+  ASSERT_EQ(entries(), before);
+  calls.push_back(rebuild(0, 0));
+  stage_.run_for(2ms);
+  calls.push_back(rebuild(2, 1));
+  for (const Pending& call : calls) EXPECT_TRUE(answered_at_once(call));
+  EXPECT_EQ(entries(), before + 1);
+}
+
+TEST_F(QuietJob, ASlowSetDoesNotHoldUpAQuickOnesRepair) {
+  for (const uint32_t spare : {kSpare, kSpare + 1})
+    stage_.start(*ranks_[spare], RebuildCall{.prefix = "m"});
+  crash_in(0);
+  crash_in(1);
+  EXPECT_TRUE(answered_at_once(rebuild(2, 1)));
+  stage_.run_for(1s);
+  EXPECT_TRUE(answered_at_once(rebuild(0, 0)));
+}
+
 TEST_F(QuietJob, ABarrierInALoopNeverWaitsForABeat) {
   for (int step = 0; step < 500; ++step) {
     const Pending first_set = meet(0);
