@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "directory/batch_parts.hpp"
+#include "directory/commit_rows.hpp"
 #include "directory/needs.hpp"
 #include "directory/offer.hpp"
 
@@ -202,8 +203,12 @@ void Client::observe_touch(Time until) {
 }
 
 void Client::apply(const Change& change) {
-  if (changes_) changes_->push_back(change);
-  moved_ = moved_ || !change.sets.empty() || !change.met.empty() || change.kept;
+  if (changes_) {
+    for_each_commit(change, [&](const Change& one) { changes_->push_back(one); });
+    if (change.commits.empty()) changes_->push_back(change);
+  }
+  moved_ = moved_ || !change.sets.empty() || !change.met.empty() || change.kept ||
+           !change.commits.empty();
   if (!change.sets.empty() || !change.met.empty()) {
     for (const auto& [id, member] : members_) member->attendance.absorb(change, session_.replica);
     gatherings_.prune(session_.replica.view(), session_.replica.index());

@@ -19,6 +19,7 @@ void Replica::reset(Index index, View view) {
 Result<> Replica::apply(const Change& change) {
   for (const Met& met : change.met) values_[met.set.name] = met.value;
   if (change.kept) values_[change.kept->set.name] = change.kept->value;
+  for (const CommitRow& row : change.commits) values_[row.kept.set.name] = row.kept.value;
   if (change.sets.empty() && change.met.empty() && !change.skip) return {};
   if (auto undo = recent_.back().view ? std::nullopt : view_.undo_of(change)) {
     recent_.back().undo = std::move(*undo);

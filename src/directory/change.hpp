@@ -150,6 +150,14 @@ struct VersionSkip {
   PSET_FIELDS(beyond)
 };
 
+// One of many commits in a change: see commit_rows.hpp.
+struct CommitRow {
+  Keep kept;
+  ProcessId author;
+  std::optional<NodeId> origin;
+  PSET_FIELDS(kept, author, origin)
+};
+
 // Its parts take effect together. It is a new epoch if it has any `sets`.
 struct Change {
   std::optional<Layout> layout;  // in the job's first entry
@@ -183,10 +191,11 @@ struct Change {
   Runs latecomers;                  // spares that have attached as ranks which had been given up on
   std::optional<VersionSkip> skip;  // alone in a term's first entry
   std::optional<LeasesOver> leases_over;
+  std::vector<CommitRow> commits;  // in place of `kept`, each with the outcome at its position
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
               released, ousted, surrendered, status, slots, in_memory, note, keepers, latecomers,
-              skip, leases_over)
+              skip, leases_over, commits)
 };
 
 // The job's final status, if this change gives it.

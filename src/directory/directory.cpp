@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/commit_rows.hpp"
 #include "directory/family.hpp"
 
 namespace pset {
@@ -33,6 +34,12 @@ Result<> note_shared(const std::vector<Shared<Value>>& groups, const Attachments
 }  // namespace
 
 Result<> Directory::apply(Index index, Duration time, const Change& change) {
+  if (!change.commits.empty()) {
+    Result<> done;
+    for_each_commit(change,
+                    [&](const Change& one) { done = done ? apply(index, time, one) : done; });
+    return done;
+  }
   if (!change.attached.empty() || !change.outcomes.empty()) last_outcome_ = index;
   if (change.hold) last_hold_ = index;
   note_losses(change, index);

@@ -26,7 +26,7 @@ constexpr auto kCountFilled = [](const auto&... fields) { return (int{is_filled(
 bool is_confined(const Change& change) {
   return std::apply(kCountFilled, change.fields()) ==
          kCountFilled(change.departed, change.sets, change.met, change.outcomes, change.author,
-                      change.enlisted, change.kept, change.origin, change.delay);
+                      change.enlisted, change.kept, change.origin, change.delay, change.commits);
 }
 
 }  // namespace pset

@@ -4,6 +4,7 @@
 
 #include "base/hash.hpp"
 #include "base/lists.hpp"
+#include "directory/commit_rows.hpp"
 #include "node/audience.hpp"
 #include "node/version_skip.hpp"
 
@@ -219,11 +220,11 @@ void Coordinator::propose(Time now, Duration wall_time) {
       log_.recorded_commit(log_.last()) < membership.committed_index() &&
       membership.committed().voters().count() < membership.committed().seats();
   if (roster || after_retirement || now >= next_entry_.deadline()) {
-    const Batch entry = take_entry(index);
+    Batch entry = take_entry(index);
     auto told = roster || after_retirement ? std::nullopt : audience(entry);
     replicator_.propose({.time = time,
                          .roster = std::move(roster),
-                         .batch = encode(entry),
+                         .batch = encode(fold_commits(std::move(entry))),
                          .stages = repair_timer_.begin_round(now)},
                         std::move(told));
     planner_->begin_round(now);

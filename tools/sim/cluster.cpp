@@ -1,6 +1,7 @@
 #include "sim/cluster.hpp"
 
 #include "base/hash.hpp"
+#include "directory/commit_rows.hpp"
 #include "sim/violation.hpp"
 
 namespace pset::sim {
@@ -219,7 +220,7 @@ void Cluster::applied(Machine machine, const Applied& applied) {
     retired_ += change->retired.size();
     reach_changed();
   }
-  for (const Change& change : applied.batch.changes) {
+  for (const Change& change : unfold_commits(applied.batch).changes) {
     require(!change.skip || may_skip_, "versions skip, though no commit can have been lost");
     sets_.apply(change);
     if (on_change) on_change(change);

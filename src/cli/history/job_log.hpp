@@ -9,6 +9,7 @@
 #include "cli/daemons.hpp"
 #include "cli/output.hpp"
 #include "directory/change.hpp"
+#include "directory/commit_rows.hpp"
 #include "storage/stored_log.hpp"
 
 namespace pset::cli {
@@ -32,7 +33,7 @@ class JobLog {
   // One that is kept.
   [[nodiscard]] EntryPointer entry(Index index);
   [[nodiscard]] static Batch batch_of(const Entry& entry) {
-    return must(decode<Batch>(entry.batch));
+    return unfold_commits(must(decode<Batch>(entry.batch)));
   }
   [[nodiscard]] std::optional<End> end();
 

@@ -92,6 +92,12 @@ TEST_F(BusyJob, MeetingsAndCommitsShareOneEntryWithTheNextBeat) {
   EXPECT_EQ(entries(), before + 1);
 }
 
+TEST_F(BusyJob, CommitsThatShareAnEntryAreAllKept) {
+  for (const Pending& done : {commit(0, 7), commit(1, 8)}) stage_.finish(done);
+  EXPECT_EQ(stage_.finish(meet(0)).value, 7);
+  EXPECT_EQ(stage_.finish(meet(1)).value, 8);
+}
+
 TEST_F(BusyJob, APublishDoesNotWaitForTheBeat) {
   commit(0, 7);
   EXPECT_TRUE(answered_at_once(stage_.start(*ranks_[2], create("new"))));
