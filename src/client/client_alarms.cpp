@@ -102,7 +102,9 @@ bool Client::needs_foretold(const OpenCall& open) const {
 // the repair a second round.
 Time Client::hold_requests_until() const {
   const Alarm* alarm = session_.forewarning.alarm();
-  if (!alarm) return {};
+  // This runs after each call's start, and as a rule all calls are the members' rebuilds.
+  const auto is_meeting = [](const auto& call) { return call.second.meeting_name != nullptr; };
+  if (!alarm || std::ranges::all_of(calls_, is_meeting)) return {};
   Time oldest = kNever;
   for (const auto& [id, open] : calls_) {
     if (!is_beside_rebuild(open, *alarm)) return {};

@@ -301,7 +301,13 @@ void DaemonLink::read_board() {
 void DaemonLink::take_in(Time now) {
   notice_sleep(now);
   if (!endpoint_ || !endpoint_->greeted() || client_.session().closed) return;
-  // A Farewell comes after the last entries, which may hold a meeting's outcome.
+  if (!endpoint_->is_idle()) read_mailbox(now);
+  read_board();
+  if (client_.session().closed) serving_ = false;
+}
+
+// A Farewell comes after the last entries, which may hold a meeting's outcome.
+void DaemonLink::read_mailbox(Time now) {
   const Result<> received = endpoint_->receive([&](ToClient message) {
     const bool welcome = std::holds_alternative<Welcome>(message);
     read_board();
@@ -310,8 +316,6 @@ void DaemonLink::take_in(Time now) {
     if (welcome) adopt_board().map_error([&](const Error& error) { fail_for_good(error); });
   });
   if (!received) fail_for_good(received.error());
-  read_board();
-  if (client_.session().closed) serving_ = false;
 }
 
 // Only now is the board sure to be of this job, and to describe all that the last one did.
@@ -340,7 +344,8 @@ void DaemonLink::give_out(Time now) {
   const std::vector<ToDesk> messages = client_.flush(now);
   if (endpoint_ && endpoint_->greeted()) {
     endpoint_->set_reached(client_.session().replica.index());
-    endpoint_->send(messages).map_error([&](const Error& error) { fail_for_good(error); });
+    if (!messages.empty() || endpoint_->is_amid_message())
+      endpoint_->send(messages).map_error([&](const Error& error) { fail_for_good(error); });
   }
   // The caller may go and compute. A daemon that is stopping waits for the connection to close.
   if ((!following_ && is_in_transit()) || (endpoint_ && client_.session().closed)) call_keeper();

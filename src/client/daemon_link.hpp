@@ -132,6 +132,7 @@ class DaemonLink {
   [[nodiscard]] bool is_up_to_date() const;
   void catch_up();
   void read_board();
+  void read_mailbox(Time now);
   void take_in(Time now);
   void give_out(Time now);
   [[nodiscard]] Result<> adopt_board();

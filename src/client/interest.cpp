@@ -4,10 +4,12 @@
 
 namespace pset {
 
-void Interest::add(std::string_view name) {
-  if (names_.size() > kMostNames || names_.contains(name)) return;
-  names_.emplace(name);
-  changed_ = true;
+void Interest::insert(std::string_view name) {
+  if (names_.size() <= kMostNames && !names_.contains(name)) {
+    names_.emplace(name);
+    changed_ = true;
+  }
+  last_ = name;
 }
 
 void Interest::reconnect() {

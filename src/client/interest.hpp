@@ -17,7 +17,9 @@ class Interest {
   // A process that asks about more names than this is woken for all.
   static constexpr size_t kMostNames = 1024;
 
-  void add(std::string_view name);
+  void add(std::string_view name) {
+    if (name != last_) insert(name);
+  }
   // Every entry must wake the process while any `reason` stands, which is an attachment or a call.
   void widen(const void* reason) { changed_ |= reasons_.insert(reason).second; }
   void narrow(const void* reason) { changed_ |= reasons_.erase(reason) != 0; }
@@ -31,9 +33,11 @@ class Interest {
   }
 
  private:
+  void insert(std::string_view name);
   void tell(std::vector<ToDesk>& out);
 
   std::set<std::string, std::less<>> names_;
+  std::string last_;  // that was added, as nearly all calls name the same set
   std::set<const void*> reasons_;
   size_t told_ = 0;  // how many names the desk has; they are only ever added to
   bool changed_ = false;
