@@ -122,7 +122,7 @@ void Runner::on(const Verify& verify) {
       return step([&] { machine_.verified(part, *entry.checksum); });
     }
     do {
-      const Result<Checksum> checksum = checksum_folder(store_.path_of(part));
+      const Result<Checksum> checksum = checksum_quickly(store_.path_of(part), store_.streams());
       if (checksum || is_damage(checksum.error()))
         return step([&] { machine_.verified(part, checksum); });
     } while (threads_.pause());

@@ -9,8 +9,8 @@ namespace pset::keep {
 
 [[nodiscard]] constexpr uint32_t streams_for(uint32_t slots) { return std::clamp(slots, 4U, 32U); }
 
-// The connections on which a launcher is receiving files. A part always has one, and takes more
-// while others are idle. Any thread may call any method.
+// The threads on which a launcher is receiving or checking files. A part always has one, and takes
+// more while others are idle. Any thread may call any method.
 class Streams {
  public:
   explicit Streams(uint32_t slots) : limit_(streams_for(slots)) {}

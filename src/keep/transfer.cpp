@@ -200,6 +200,30 @@ Error share_folder(Link& link, const fs::path& folder, const Share& share) {
   return ended ? Error{PSET_UNREACHABLE, "it has hung up"} : ended.error();
 }
 
+Result<Checksum> checksum_quickly(const fs::path& folder, Streams& streams) {
+  return list_folder(folder).and_then([&](const Listing& listing) {
+    const uint64_t pieces = listing.pieces();
+    uint64_t count = 0;
+    for (; count == 0 || (count * kSpanPieces < pieces && streams.has_idle()); ++count)
+      streams.take();
+    std::vector<std::future<Result<Checksum>>> sums;
+    for (uint64_t share = 0; share < count; ++share) {
+      const Span span{pieces * share / count, pieces * (share + 1) / count};
+      sums.push_back(std::async(share == 0 ? std::launch::deferred : std::launch::async, [&, span] {
+        return read_span(folder, listing, span,
+                         [](std::string_view /*piece*/) { return Result<>(); });
+      }));
+    }
+    Result<Checksum> total = listing.checksum();
+    for (std::future<Result<Checksum>>& sum : sums) {
+      const Result<Checksum> found = sum.get();
+      streams.give_back();
+      if (total) total = found.map([&](Checksum value) { return *total + value; });
+    }
+    return total;
+  });
+}
+
 Result<Taken> receive_folder(Link& link, const fs::path& folder, const Intake& intake) {
   return link.receive_as<Outline>().and_then([&](const Outline& outline) {
     const Result<Checksum> found = Download(link, folder, outline.listing, intake).run();

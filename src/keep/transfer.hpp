@@ -95,6 +95,11 @@ struct Receipt {
 [[nodiscard]] Error share_folder(Link& link, const std::filesystem::path& folder,
                                  const Share& share);
 
+// As checksum_folder(), but on a thread for each of the `streams` that is idle, if the files are
+// large.
+[[nodiscard]] Result<Checksum> checksum_quickly(const std::filesystem::path& folder,
+                                                Streams& streams);
+
 struct Intake {
   Part part;
   Streams& streams;

@@ -187,7 +187,7 @@ TEST_F(LargePart, ArrivesWholeOnAnyNumberOfStreams) {
     Streams streams(4);
     for (uint32_t count = 0; count < busy; ++count) streams.take();
     EXPECT_EQ(must(fetch(streams)).checksum, store_.find(part_).checksum);
-    EXPECT_EQ(must(checksum_folder(to_)), store_.find(part_).checksum);
+    EXPECT_EQ(must(checksum_quickly(to_, streams)), store_.find(part_).checksum);
     EXPECT_TRUE(scratch_.read("to/large") == large_);
     EXPECT_EQ(streams.has_idle(), busy < 4);
   }
