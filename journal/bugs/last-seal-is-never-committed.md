@@ -12,4 +12,6 @@ There are three ways to end, and each closed the log or stopped the copies in it
 
 Putting off a node's arrival at the last meeting would have been shorter. But a node lost in that time would run the job again, and an uneven last seal would cost a whole grace.
 
+At first 2 runs of 152 failed: `pset run` signals its launchers at the job's end, and one that had the signal first took itself for a leaver. It now asks its daemon.
+
 The tests are in `tests/system/launch/test_launch_keep_ending.py`.

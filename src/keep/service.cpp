@@ -116,6 +116,11 @@ bool Service::awaits_commit(uint32_t rank) const {
   return !runners_.empty() && runners_.back()->awaits_commit(rank);
 }
 
+bool Service::has_job_ended() const {
+  const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
+  return status && (status->ended || status->ending);
+}
+
 bool Service::is_settling() {
   if (!runners_.empty() && runners_.back()->is_settling()) return true;
   if (server_) server_->note_leaving();

@@ -67,6 +67,8 @@ class Service {
   [[nodiscard]] std::optional<int64_t> unsettled() const;
   // Whether that rank's last seal is not yet settled, until end().
   [[nodiscard]] bool awaits_commit(uint32_t rank) const;
+  // It asks the daemon, and is false if that does not answer.
+  [[nodiscard]] bool has_job_ended() const;
   // For a launcher whose job has ended, and whose ranks are gone: whether it must stay for the
   // commit of their last seal. Call it again and again.
   [[nodiscard]] bool is_settling();

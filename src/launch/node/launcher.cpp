@@ -138,13 +138,15 @@ class Launcher {
     if (quit.orderly) {
       joint_exit_.note_ranks_gone();
       stay_while([&] {
-        return !quit.job_over &&
+        return !quit.job_over && !supervision_.notice().ended &&
                ((keeper && keeper->unsettled() && supervision_.notice().world.current) ||
                 may_others_be_saving());
       });
       membership_->leave();
     }
     if (!keeper) return;
+    // The signal that pset run sends at the job's end may have come before our news of that end.
+    quit.job_over = quit.job_over || keeper->has_job_ended();
     if (quit.job_over) {
       stay_while([&] { return keeper->is_settling(); });
       return keeper->say_farewell();

@@ -35,6 +35,7 @@ class Keeper {
   // What a launcher that leaves stays for: see keep::Service.
   [[nodiscard]] std::optional<int64_t> unsettled() const { return service_.unsettled(); }
   [[nodiscard]] bool awaits_commit(uint32_t rank) const { return service_.awaits_commit(rank); }
+  [[nodiscard]] bool has_job_ended() const { return service_.has_job_ended(); }
   [[nodiscard]] bool is_settling() { return service_.is_settling(); }
   [[nodiscard]] bool holds_last_copy() { return service_.holds_last_copy(); }
 
