@@ -1,7 +1,9 @@
-# A death after `pset_end` keeps the other ranks in `MPI_Finalize` (open)
+# A death after `pset_end` kept the other ranks in `MPI_Finalize`
 
 - **Found by** a model tester.
-- **Cause.** The dead rank's launcher notes the loss. The others' ranks may take any time after an end with 0, and nothing tells them that their last fence can't complete.
-- **Widened** by the wait after a rank's death of SIGTERM: such a death up to a node timeout before the end used to restart the world. That fix stays, since without it a plain `scancel` can lose the last checkpoint.
-- **No fix was tried.** To kill all ranks at a loss would take results that are still being written. A launcher could kill only those that have entered `MPI_Finalize`.
-- **Test.** `test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize`, expected to fail.
+- **Cause.** The dead rank's launcher noted the loss. The others' ranks may take any time after an end with 0, and nothing told them that their last fence could not complete.
+- **Fix.** Once the ended job has a loss, the daemon tells its launcher how many nodes have yet to report. If that is fewer than the world has, some node's ranks are gone.
+  A launcher whose ranks have all waited in a fence for 3 s since then ends them.
+- **Not taken.** Ending them at any loss: lost output on one node would then stop ranks that wait for a sound, slow writer.
+- **Left.** A rank that waits for the dead one in another MPI call is not seen to wait.
+- **Test.** `test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize`.

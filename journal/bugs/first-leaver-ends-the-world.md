@@ -12,7 +12,7 @@
   and `test_a_launcher_that_leaves_while_rounds_are_slow_is_no_fault`.
 - **Left: a signal that is later than the node timeout.** In one run an operator takes a single node away, and the world must go on with a spare. In the other, the rest
   of the job's signals are late. Until they come, all nodes see the same. A longer wait moves that line and delays every such repair, but no finite one removes it; `--node-timeout` sets it.
-  `test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoint` is expected to fail.
+  That was [fixed later](late-signal-costs-the-checkpoint.md).
 - **The MPI library** needed [a fix of its own](sigterm-death-ends-the-world-in-place.md).
 - **Failed attempt for the MPI library.** A signalled launcher set a flag in its report to the daemon, and went through `JointExit` on the last world that its ranks had met on.
   Until it left, the daemon held back the closing of its processes' connections, and counted them as alive. That took 30 lines. On three nodes of two ranks:

@@ -232,6 +232,8 @@ void SupervisorServer::notify(Time now, bool logged, bool news) {
                 .clock_offset = node_.clock_offset(),
                 .held = directory.held(),
                 .world = directory.world()};
+  if (directory.ended() && directory.job_status().loss())
+    notice.unreported = directory.job_status().awaited().count();
   // The midst of a replay would show members that have since been replaced.
   if (node_.is_replaying()) return;
   const std::string shared = encode(notice);

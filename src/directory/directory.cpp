@@ -44,12 +44,14 @@ Result<> Directory::apply(Index index, Duration time, const Change& change) {
   if (change.hold) last_hold_ = index;
   note_losses(change, index);
   auto repairs = open_repairs_.find_repairs(index, change, view_);
+  const bool may_outlive = world_.current && !world_.dispensable.empty();
+  const SetPointer world = may_outlive ? view_.find(world_.set.name) : nullptr;
   return (change.layout ? apply_layout(*change.layout) : Result<>())
       .and_then([&] { return apply_processes(change, time); })
       .and_then([&] { return apply_sets(change, index); })
       .map([&] { open_repairs_.apply(change, std::move(repairs), view_); })
       .map([&] { apply_values(change); })
-      .map([&] { apply_world(index, time, change); })
+      .map([&] { apply_world(index, time, change, world); })
       .and_then([&] { return apply_controls(change); });
 }
 
@@ -187,9 +189,24 @@ void Directory::apply_values(const Change& change) {
     values_[kept->set.name] = {kept->value, kept->value, kept->set.version};
 }
 
-void Directory::apply_world(Index index, Duration time, const Change& change) {
+// A world begins without a vacancy, so any that it has is of a dispensable node.
+bool Directory::has_lost_only_finished(const SetPointer& before) const {
+  const SetPointer after = before ? view_.find(before->id.name) : nullptr;
+  if (!after || after->id == before->id) return false;
+  const Slots old_list = before->members.slots();
+  const Slots new_list = after->members.slots();
+  const auto is_harmless = [&](Slot old_slot, Slot new_slot) {
+    if (old_slot == new_slot || is_vacant(old_slot)) return true;
+    const std::optional<ProcessRecord> record = process(holder(old_slot));
+    return record && world_.dispensable.test(record->node);
+  };
+  return old_list != new_list && std::ranges::equal(old_list, new_list, is_harmless);
+}
+
+void Directory::apply_world(Index index, Duration time, const Change& change,
+                            const SetPointer& before) {
   static const Family launchers = family_named(kLaunchersFamily);
-  world_.apply(time, change);
+  world_.apply(time, change, has_lost_only_finished(before));
   if (const auto kept = checkpoint_in(change); kept && kept->set.name == world_.set.name) {
     checkpoint_ = {kept->value, time, index};
     if (change.kept) on_disk_ = checkpoint_;

@@ -124,7 +124,9 @@ class Directory {
   void note_losses(const Change& change, Index index);
   void note_last_members(const Change& change);
   void apply_values(const Change& change);
-  void apply_world(Index index, Duration time, const Change& change);
+  // Whether the world's set differs from `before`, and only in the ranks of dispensable nodes.
+  [[nodiscard]] bool has_lost_only_finished(const SetPointer& before) const;
+  void apply_world(Index index, Duration time, const Change& change, const SetPointer& before);
   [[nodiscard]] Result<> apply_controls(const Change& change);
 
   View view_;

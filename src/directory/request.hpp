@@ -294,11 +294,29 @@ struct SignalAsked {
   PSET_FIELDS(signal, set, ranks, dropped)
 };
 
+// The node's ranks have waited in MPI_Init for --init-limit.
+struct InitAwaited {};
+
+// No rank of the node runs any more. Only a launcher that has to wait for the others says so.
+struct RanksEnded {
+  enum class How : uint8_t {
+    kUnfinished,  // the world must be run again
+    kFinished,    // all have exited with 0
+    kDispensable  // all have exited with 0, and the node's loss would cost nothing
+  };
+
+  How how = How::kUnfinished;
+  [[nodiscard]] bool valid() const { return how <= How::kDispensable; }
+  PSET_FIELDS(how)
+};
+
 // A word to all launchers of a world: see world_state.hpp. It fails with PSET_SUPERSEDED unless
 // that world is running.
 struct WorldNote {
   SetName world;
-  std::variant<ProgressSeen, HangSeen, HangInspected, RestartAsked, SignalAsked> what;
+  std::variant<ProgressSeen, HangSeen, HangInspected, RestartAsked, SignalAsked, InitAwaited,
+               RanksEnded>
+      what;
   NodeId node;  // the coordinator fills this in
   [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
   PSET_FIELDS(world, what, node)

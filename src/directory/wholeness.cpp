@@ -160,6 +160,7 @@ bool has_members(const View& view) {
 
 Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeeting>& stuck,
                        bool deserted) {
+  if (directory.world().lacks_nodes) return Hindrance::kNone;  // its other ranks are finishing
   const View& view = directory.view();
   bool vacancy = std::ranges::any_of(stuck, [&](const StuckMeeting& meeting) {
     const SetPointer set = view.find(meeting.set.name);

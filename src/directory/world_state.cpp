@@ -1,6 +1,7 @@
 #include "directory/world_state.hpp"
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/overloaded.hpp"
 
@@ -34,6 +35,10 @@ std::optional<Keep> checkpoint_in(const Change& change) {
   return Keep{memory->world, memory->id.number};
 }
 
+bool WorldState::is_winding_down() const {
+  return std::ranges::count(signals, SIGTERM, &SignalAsked::signal) > 0;
+}
+
 void WorldState::begin(const SetName& next, uint64_t worlds_before, Duration time) {
   *this = {.set = next,
            .restarts = worlds_before,
@@ -44,7 +49,7 @@ void WorldState::begin(const SetName& next, uint64_t worlds_before, Duration tim
            .handed = std::move(handed)};
 }
 
-void WorldState::apply(Duration time, const Change& change) {
+void WorldState::apply(Duration time, const Change& change, bool is_harmless) {
   const auto note_progress = [&](const ProgressSeen& seen) {
     // The two times may be of different coordinators' clocks.
     const Duration known = quiet + std::max(time - std::exchange(reported_at, time), Duration());
@@ -53,11 +58,18 @@ void WorldState::apply(Duration time, const Change& change) {
     quiet = is_first ? seen.quiet : std::min(seen.quiet, known);
     paused = (is_first ? age : std::min(age, known + paused)) - quiet;
   };
+  const auto note_end = [&](const RanksEnded& ended) {
+    if (ended.how == RanksEnded::How::kUnfinished) current = lacks_nodes = false;
+    if (ended.how >= RanksEnded::How::kFinished) finished.set(change.note->node);
+    if (ended.how == RanksEnded::How::kDispensable) dispensable.set(change.note->node);
+  };
   if (const auto kept = checkpoint_in(change); kept && kept->set == set) note_progress({});
   if (change.drain && !change.drain->crashes.empty())
     handed = {restarts + 1, change.drain->crashes};
   if (change.note) {
-    std::visit(Overloaded{note_progress, [&](const HangSeen&) { hung = true; },
+    std::visit(Overloaded{note_progress, note_end,
+                          [&](const InitAwaited&) { in_init.set(change.note->node); },
+                          [&](const HangSeen&) { hung = true; },
                           [&](const HangInspected&) { inspected.set(change.note->node); },
                           [&](const RestartAsked&) { restart_asked = true; },
                           [&](const SignalAsked& asked) {
@@ -66,7 +78,11 @@ void WorldState::apply(Duration time, const Change& change) {
                           }},
                change.note->what);
   }
-  for (const SetChange& changed : change.sets) current = current && changed.set.name != set.name;
+  for (const SetChange& changed : change.sets) {
+    if (changed.set.name != set.name) continue;
+    current = current && is_harmless;
+    lacks_nodes = current;
+  }
 }
 
 }  // namespace pset

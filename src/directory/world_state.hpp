@@ -18,7 +18,7 @@ struct WorldState {
   SetName set;  // the last version of the launchers' set that has met; no name before the first
   uint64_t restarts = 0;
   Duration began_at{};
-  bool current = false;
+  bool current = false;  // its ranks may go on: the set has that version, or see `lacks_nodes`
   uint64_t reports = 0;  // of progress, commits included
   Duration reported_at{};
   Duration quiet{};  // the age of the newest progress at that time, as in ProgressSeen
@@ -32,13 +32,22 @@ struct WorldState {
   uint64_t earlier_signal_count = 0;  // of the world before, for a launcher that looks late
   std::vector<SignalAsked> earlier_signals;
   HandedCrashes handed;
+  Bitmap in_init;      // the nodes that have said InitAwaited
+  Bitmap finished;     // the nodes whose ranks have all exited with 0
+  Bitmap dispensable;  // the finished nodes whose loss would cost nothing
+  // The set has newer versions, which differ only in the ranks of dispensable nodes. No commit and
+  // no fence of the world can succeed any more, but its other ranks may finish.
+  bool lacks_nodes = false;
 
+  // A launcher is leaving at a signal, and has asked for SIGTERM for all of the world's ranks.
+  [[nodiscard]] bool is_winding_down() const;
   // Another world has met.
   void begin(const SetName& next, uint64_t worlds_before, Duration time);
-  void apply(Duration time, const Change& change);
+  // `is_harmless` says that the change's version of our set replaces only dispensable nodes' ranks.
+  void apply(Duration time, const Change& change, bool is_harmless);
   PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
               restart_asked, signal_count, signals, paused, in_place, earlier_signal_count,
-              earlier_signals, handed)
+              earlier_signals, handed, in_init, finished, dispensable, lacks_nodes)
 };
 
 // The checkpoint that the change commits, on disk or in memory.

@@ -73,8 +73,10 @@ struct Notice {
   bool held = false;
   WorldState world;
   std::string memo;  // to keep for the next daemon; see daemon/missing_supervisors.hpp
+  // Once the job has ended and has a loss: how many nodes' supervisors have yet to report.
+  std::optional<uint32_t> unreported;
   PSET_FIELDS(number, logged, job, in_touch, ended, concluded, ranks, clock_offset, held, world,
-              memo)
+              memo, unreported)
 };
 
 // One end of the socket. It never blocks, and a slow reader misses only outdated messages.

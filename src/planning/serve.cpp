@@ -1,7 +1,6 @@
 #include "planning/serve.hpp"
 
 #include <csignal>
-
 #include <utility>
 
 #include "directory/family.hpp"
@@ -274,8 +273,7 @@ class Server {
       return check_reason(asked->reason);
     if (auto* asked = std::get_if<SignalAsked>(&note.what)) {
       // Thousands of leaving launchers may ask at once.
-      if (asked->signal == SIGTERM &&
-          std::ranges::count(directory_.world().signals, SIGTERM, &SignalAsked::signal) > 0)
+      if (asked->signal == SIGTERM && directory_.world().is_winding_down())
         return fail(PSET_CONFLICT, "the world is winding down already");
       return check_name(asked->set).and_then([&] { return find_ranks(*asked, note.world); });
     }

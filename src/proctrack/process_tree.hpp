@@ -39,6 +39,8 @@ class Ranks {
   [[nodiscard]] size_t size() const { return started_; }
   // Of those, the ones whose program has been loaded, or has failed to be.
   [[nodiscard]] size_t answered() const { return answered_; }
+  // The file of some rank's command could not be run.
+  [[nodiscard]] bool has_failed_exec() const { return !last_error_.empty(); }
   // Why this node could not start a rank, through no fault of its command.
   [[nodiscard]] std::optional<std::string> take_trouble() { return std::exchange(trouble_, {}); }
   // A warning is owed to each rank, also to those that have yet to start. SIGSTOP, SIGCONT and

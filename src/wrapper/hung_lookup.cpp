@@ -61,8 +61,8 @@ bool waits_for_relative(pid_t pid, const std::string& call, const std::string& s
   return target.native().starts_with("pipe:");
 }
 
-// None unless the whole rank waits for a lookup: a helper's may hang beside a sound program.
-std::map<pid_t, uint64_t> calls_of(pid_t rank) {
+// None unless the rank has that proof.
+std::map<pid_t, uint64_t> calls_of(pid_t rank, ExecWatch::Proof proof) {
   std::map<pid_t, uint64_t> calls;
   bool has_lookup = false;
   for (const pid_t pid : family_of(rank, Threads::kFirst)) {
@@ -71,6 +71,7 @@ std::map<pid_t, uint64_t> calls_of(pid_t rank) {
     const bool is_lookup = is_among(call, kLookups) && waits_for_file_system(pid, status);
     constexpr std::string_view kSleeps = "\nvoluntary_ctxt_switches:";
     const size_t at = status.find(kSleeps);
+    if (!is_lookup && proof == ExecWatch::Proof::kAnyProcess) continue;
     if (at == std::string::npos || !(is_lookup || waits_for_relative(pid, call, status))) return {};
     calls.emplace(pid, std::strtoull(&status[at + kSleeps.size()], nullptr, 10));
     has_lookup = has_lookup || is_lookup;
@@ -79,17 +80,18 @@ std::map<pid_t, uint64_t> calls_of(pid_t rank) {
   return calls;
 }
 
-auto find_calls(const std::vector<pid_t>& ranks) {
+auto find_calls(const std::vector<pid_t>& ranks, ExecWatch::Proof proof) {
   std::set<std::map<pid_t, uint64_t>> found;
   for (const pid_t rank : ranks) {
-    if (auto calls = calls_of(rank); !calls.empty()) found.insert(std::move(calls));
+    if (auto calls = calls_of(rank, proof); !calls.empty()) found.insert(std::move(calls));
   }
   return found;
 }
 
 }  // namespace
 
-bool ExecWatch::is_one_stuck(Time now, const Ranks& ranks, size_t count) {
+bool ExecWatch::is_one_stuck(Time now, const Ranks& ranks, std::span<const size_t> positions,
+                             Proof proof) {
   if (std::optional<Calls> calls = look_.take()) {
     is_one_stuck_ =
         std::ranges::any_of(*calls, [&](const auto& call) { return calls_.contains(call); });
@@ -98,10 +100,11 @@ bool ExecWatch::is_one_stuck(Time now, const Ranks& ranks, size_t count) {
   if (look_at_ == Time()) look_at_ = now + kLookInterval;  // a sound start is over by then
   if (now < look_at_ || look_.is_out()) return is_one_stuck_;
   std::vector<pid_t> programs;
-  for (size_t position = 0; position < count; ++position) {
+  for (const size_t position : positions) {
     if (const pid_t program = ranks.program_of(position)) programs.push_back(program);
   }
-  if (look_.try_start([programs] { return find_calls(programs); })) look_at_ = now + kLookInterval;
+  if (look_.try_start([programs, proof] { return find_calls(programs, proof); }))
+    look_at_ = now + kLookInterval;
   return is_one_stuck_;
 }
 

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "base/ids.hpp"
 #include "os/background_call.hpp"
@@ -15,9 +16,16 @@ namespace pset::launch {
 
 class ExecWatch {
  public:
-  // True if the last two looks have found all processes of one of the `count` ranks in the same
-  // calls: lookups, or waits for each other. Call it again and again.
-  [[nodiscard]] bool is_one_stuck(Time now, const Ranks& ranks, size_t count);
+  // What shows that a rank is stuck.
+  enum class Proof : uint8_t {
+    kWholeRank,  // all of its processes are in lookups, or wait for each other
+    kAnyProcess  // one of its processes is in a lookup, though that may be only a helper
+  };
+
+  // True if the last two looks have found one of the ranks at those positions stuck in the same
+  // calls. Call it again and again.
+  [[nodiscard]] bool is_one_stuck(Time now, const Ranks& ranks, std::span<const size_t> positions,
+                                  Proof proof);
 
  private:
   using Calls = std::set<std::map<pid_t, uint64_t>>;  // by rank: how often each process has slept

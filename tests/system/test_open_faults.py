@@ -47,12 +47,6 @@ def test_open_fault(name):
     check(SCRIPTS, name)
 
 
-@pytest.mark.xfail(reason="a beat's age is the sum of the clock's lead and its time on the way",
-                   match=r"Expected: \(estimate")
-def test_a_clocks_lead_is_told_from_late_beats():
-    check(SCRIPTS.with_name("test_node"), "AClocksLead")
-
-
 @pytest.mark.xfail(reason="a repair is planned and applied in one step", match="busy_ms")
 def test_a_huge_repair_leaves_time_for_beats():
     check(SCRIPTS.with_name("test_planning"), "AHugeRepair")

@@ -33,23 +33,27 @@ std::optional<WorldEnd> explain(const Set& world, const Ending& cause, const Dir
 
 std::string explain_note(const WorldNote& note) {
   const std::string world = to_string(note.world);
-  return std::visit(Overloaded{[&](const HangSeen& hang) {
-                                 return fmt::format("{} made no progress for {}", world,
-                                                    format_duration(hang.limit));
-                               },
-                               [&](const RestartAsked& asked) {
-                                 if (asked.reason == launch::kRestartAfterHang)
-                                   return std::string();
-                                 return fmt::format("{} was asked to restart{}{}", world,
-                                                    asked.reason.empty() ? "" : ": ", asked.reason);
-                               },
-                               [&](const SignalAsked& asked) {
-                                 const char* name = launch::name_of_signal(asked.signal);
-                                 return fmt::format("SIG{} was sent to the ranks of {}",
-                                                    name ? name : "?", asked.set);
-                               },
-                               [](const auto&) { return std::string(); }},
-                    note.what);
+  return std::visit(
+      Overloaded{
+          [&](const HangSeen& hang) {
+            return fmt::format("{} made no progress for {}", world, format_duration(hang.limit));
+          },
+          [&](const RestartAsked& asked) {
+            if (asked.reason == launch::kRestartAfterHang) return std::string();
+            return fmt::format("{} was asked to restart{}{}", world,
+                               asked.reason.empty() ? "" : ": ", asked.reason);
+          },
+          [&](const SignalAsked& asked) {
+            const char* name = launch::name_of_signal(asked.signal);
+            return fmt::format("SIG{} was sent to the ranks of {}", name ? name : "?", asked.set);
+          },
+          [&](const RanksEnded& ended) {
+            const bool has_finished = ended.how == RanksEnded::How::kDispensable;
+            return fmt::format("node {} has {} {}", note.node.value,
+                               has_finished ? "finished its part of" : "no rank left in", world);
+          },
+          [](const auto&) { return std::string(); }},
+      note.what);
 }
 
 bool is_first_progress(const WorldNote& note) {

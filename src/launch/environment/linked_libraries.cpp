@@ -53,6 +53,10 @@ std::string modern_pmix_in(std::string_view listing) {
   return has_version(pmix, 2, kFirstModernPmix) ? pmix + ' ' + path_in(listing, "libhwloc") : "";
 }
 
+bool lacks_library(const Program& program) {
+  return libraries_of(program).find(" => not found\n") != std::string::npos;
+}
+
 bool read_long_pmi_lines(const std::vector<Program>& programs) {
   return std::ranges::all_of(programs, [](const Program& program) {
     return has_version(path_in(libraries_of(program), "libmpi(?:ch)?"), 12, kFirstLongLineMpich);

@@ -15,6 +15,9 @@ namespace pset::launch {
 // The same, if all of the programs agree.
 [[nodiscard]] std::string modern_pmix_of(const std::vector<Program>& programs);
 
+// True if a library of the program's file was missing on this node as the launcher started.
+[[nodiscard]] bool lacks_library(const Program& program);
+
 // True for MPICH 4.2 and later. Its older relatives abort on a line of over 1 KiB.
 [[nodiscard]] bool read_long_pmi_lines(const std::vector<Program>& programs);
 

@@ -35,6 +35,8 @@ class Membership {
   virtual void show_life() {}
   // Under `pset hold` the daemon may stay away for any time.
   void note_hold(bool held) { held_ = held; }
+  // While that is so, a new version does not end the world: see early_finish.hpp.
+  void outlive_versions(bool outlives) { outlives_versions_ = outlives; }
   void confirm() { confirming_ = true; }
   virtual void linger() {}
   // For good, once the ranks are gone. It waits a moment for the job to hear of it.
@@ -63,6 +65,7 @@ class Membership {
   pset_process* speaker_ = nullptr;  // asks for the end; a slot, so that the log says who did
   bool over_ = false;                // no call can succeed any more
   bool daemon_gone_ = false;
+  bool outlives_versions_ = false;
   Descriptor world_file_;
   uint64_t latest_world_ = 0;
 

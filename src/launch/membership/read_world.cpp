@@ -74,6 +74,21 @@ std::vector<Place> places_of(const pset_view& view, uint32_t member, std::string
   return places;
 }
 
+std::vector<std::string> name_nodes_only_in(const Plan& plan, pset_process& reader,
+                                            const pset_set& before, const pset_set& after) {
+  std::set<uint32_t> lost;
+  for_each_member_run(reader, before, [&](const MemberRun& run) {
+    if (run.first) lost.insert(run.first->node);
+  });
+  for (const NodeMap::Run& run : nodes_of(reader, after)) lost.erase(run.node);
+  std::vector<std::string> names;
+  for (const uint32_t node : lost) {
+    const std::optional<Host> host = plan.host_of(NodeId(node));
+    names.push_back(fmt::format("node {}{}", node, host ? " (" + host->name + ")" : ""));
+  }
+  return names;
+}
+
 Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_result& meeting,
                          std::span<const uint32_t> slot_ids) {
   if (const size_t size = pset_set_size(meeting.set); size > kMaxWorldSize) {

@@ -32,4 +32,9 @@ void for_each_member_run(pset_process& reader, const pset_set& set, Visit visit)
                                        const pset_result& meeting,
                                        std::span<const uint32_t> slot_ids);
 
+// The nodes that have members in `before` and none in `after`: "node 2 (cn17)".
+[[nodiscard]] std::vector<std::string> name_nodes_only_in(const Plan& plan, pset_process& reader,
+                                                          const pset_set& before,
+                                                          const pset_set& after);
+
 }  // namespace pset::launch

@@ -1,5 +1,7 @@
 #include "launch/membership/shutdown_barrier.hpp"
 
+#include <sysexits.h>
+
 #include <csignal>
 
 #include "launch/membership/async_calls.hpp"
@@ -7,20 +9,26 @@
 
 namespace pset::launch {
 
+constexpr std::string_view kSignalled = "S";
+
 void JointExit::begin() {
   fence_.reset();
-  has_joined_ = has_passed_on_ = are_all_signalled_ = are_ranks_gone_ = false;
+  world_ = {};
 }
 
 bool JointExit::serve(Time now, const World& world, const WorldState& logged) {
+  // In place, ranks that were asked to exit would take their memory along.
   if (logged.set != world.set || !logged.current || plan_.in_place) return false;
-  const bool is_logged = std::ranges::count(logged.signals, SIGTERM, &SignalAsked::signal) > 0;
-  if (is_logged && !has_joined_) return join(now, world), true;
-  if (!fence_ || are_all_signalled_ || now < deadline_ || std::exchange(has_passed_on_, true))
-    return false;
-  deadline_ = now + plan_.policy.signal_spread();
-  if (!is_logged && !request_.is_out())
-    submit(request_, plan_.dir, {WorldNote{world.set, SignalAsked{SIGTERM, world.set.name}}});
+  if (logged.is_winding_down() && !world_.has_joined) {
+    join(now, world);
+    return true;
+  }
+  const bool is_overdue = fence_ && !world_.have_all_joined && now >= deadline_;
+  if (is_overdue && std::exchange(world_.may_pass_on, false)) {
+    deadline_ = now + plan_.policy.signal_spread();
+    if (!logged.is_winding_down())
+      submit(request_, plan_.dir, {WorldNote{world.set, SignalAsked{SIGTERM, world.set.name}}});
+  }
   return false;
 }
 
@@ -32,9 +40,16 @@ void JointExit::note_signal(Time now, int signal, const World& world) {
   join(now, world);
 }
 
+void JointExit::note_exit(const RankExited& exited) {
+  if (exited.status == EX_TEMPFAIL) world_.has_75 = true;
+}
+
 void JointExit::join(Time now, const World& world) {
-  if (std::exchange(has_joined_, true)) return;
-  if (world.local.size() == world.size()) return;
+  if (std::exchange(world_.has_joined, true)) return;
+  if (world.local.size() == world.size()) {
+    world_.do_all_leave = is_signalled_;
+    return;
+  }
   // In place, the Keeper has ~stamp.
   const uint64_t tag = ~world.stamp ^ (plan_.in_place ? 1 : 0);
   Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, tag, true});
@@ -45,7 +60,7 @@ void JointExit::join(Time now, const World& world) {
 }
 
 void JointExit::note_ranks_gone() {
-  if (!std::exchange(are_ranks_gone_, true) && are_all_signalled_) enter_fence();
+  if (!std::exchange(world_.are_ranks_gone, true) && world_.have_all_joined) enter_fence();
 }
 
 void JointExit::watch(Poller& poller) {
@@ -53,16 +68,20 @@ void JointExit::watch(Poller& poller) {
 }
 
 void JointExit::enter_fence() {
-  if (fence_ && !fence_->give({})) fence_.reset();
+  if (fence_ && !fence_->give(is_signalled_ ? kSignalled : "")) fence_.reset();
 }
 
 void JointExit::take_result(Time now) {
   if (!fence_) return;
   const Result<std::optional<fence::Gathered>> taken = fence_->take();
-  if (taken && !*taken) return;
-  if (!taken || std::exchange(are_all_signalled_, true)) return fence_.reset();
+  if (!taken) return fence_.reset();
+  const std::optional<fence::Gathered>& gathered = *taken;
+  if (!gathered) return;
+  world_.do_all_leave = std::ranges::all_of(
+      gathered->parts(), [](const fence::Part& part) { return part.bytes == kSignalled; });
+  if (std::exchange(world_.have_all_joined, true)) return fence_.reset();
   deadline_ = now + plan_.policy.grace;
-  if (are_ranks_gone_) enter_fence();
+  if (world_.are_ranks_gone) enter_fence();
 }
 
 }  // namespace pset::launch

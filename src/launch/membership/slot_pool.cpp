@@ -195,14 +195,24 @@ void Slots::begin_world(pset_result& meeting) {
   Result<Met> met = read_meeting(plan_, *observer_, meeting, ids);
   set_.reset(std::exchange(meeting.set, nullptr));
   if (met) {
+    met->lost = name_lost_nodes(met->world);
     events_.emplace_back(std::move(*met));
   } else {
     end_job({2, met.error().message});
   }
 }
 
+// Only rank 0's launcher tells of a restart. It may have been a spare until now.
+std::vector<std::string> Slots::name_lost_nodes(const World& world) const {
+  const auto before = versions_.find(world.restarts - 1);
+  if (!world.is_local(0) || before == versions_.end() || !before->second) return {};
+  return name_nodes_only_in(plan_, *observer_, *before->second, *set_);
+}
+
 void Slots::follow(const pset_view& view) {
   latest_world_ = view.view->all_meetings(plan_.set) - view.view->meetings(plan_.set);
+  versions_[latest_world_] = set_in(view, plan_.set);
+  if (versions_.size() > 2) versions_.erase(versions_.begin());
   if (!lingering_ || !running_) return;
   pset_set* found = nullptr;
   pset_view_set(&view, plan_.set.c_str(), &found);
@@ -223,13 +233,16 @@ std::optional<Checked> Slots::check() {
   for (const Slot& slot : slots_) {
     if (slot.step != Step::kHold) continue;
     const pset_state state = check_at_once(*slot.process, *set_);
-    if (state == PSET_STATE_UNCHANGED) continue;
+    if (state == PSET_STATE_UNCHANGED || (state == PSET_STATE_CHANGED && outlives_versions_))
+      continue;
     return Checked{state, !slot.process->link->is_overtaken(set_->set->id)};
   }
   return std::nullopt;
 }
 
+// Ranks also need a lease, which they lose as soon as their slots are out of the set.
 bool Slots::is_current(const pset_view& latest) {
+  if (outlives_versions_) return running_;
   return running_ && pset_view_version(&latest, plan_.set.c_str()) == pset_set_version(set_.get());
 }
 

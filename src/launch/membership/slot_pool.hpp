@@ -45,10 +45,12 @@ class Slots : public Membership {
   pset_status start(Slot& slot, pset_request** request);
   void serve(Slot& slot);
   void begin_world(pset_result& meeting);
+  [[nodiscard]] std::vector<std::string> name_lost_nodes(const World& world) const;
   [[nodiscard]] std::optional<Checked> check();
 
   std::vector<Slot> slots_;
   WorldLease lease_;
+  std::map<uint64_t, SetHandle> versions_;  // of the last two worlds, by World::restarts
   bool lingering_ = false;
   bool running_ = false;   // from a Met until arrive()
   SetHandle set_;          // of the last Met

@@ -1,8 +1,10 @@
 #include "launch/node/final_status.hpp"
 
 #include <sys/signalfd.h>
+#include <sysexits.h>
 
 #include "base/duration.hpp"
+#include "local/admin.hpp"
 #include "os/framed_socket.hpp"
 #include "os/poll_set.hpp"
 #include "os/signal_witness.hpp"
@@ -55,6 +57,24 @@ Result<int> await_exit_status(const Plan& plan, SupervisorLink& link, Quit quit,
   // The job does not wait for a node that it has replaced, so it may not have heard of our loss.
   const int status = link.notice().concluded.value_or(End()).status;
   return to_exit_status(status != 0 ? status : own);
+}
+
+void tell_of_success(const World& own, const WorldState& logged) {
+  if (own.in_place || !own.is_local(0) || logged.restarts > own.restarts) return;
+  write_all(STDERR_FILENO,
+            fmt::format("pset: the job has ended with status 0, after {} restart{}\n", own.restarts,
+                        own.restarts == 1 ? "" : "s"));
+}
+
+void ask_for_requeue(const Plan& plan) {
+  const End end{EX_TEMPFAIL, "a rank exited with 75 when all launchers were signalled"};
+  const Result<admin::Status> ended = admin::call(plan.dir, admin::Submit{end});
+  if (ended || ended.error().status == PSET_ENDED) return;
+  write_all(
+      STDERR_FILENO,
+      fmt::format(
+          "pset: a rank has exited with 75, but the job may not have ended with that status: {}\n",
+          ended.error().message));
 }
 
 }  // namespace pset::launch

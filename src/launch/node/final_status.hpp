@@ -12,4 +12,11 @@ namespace pset::launch {
                                             std::optional<int> ended_with,
                                             const Descriptor& signals);
 
+// Says how often the job was restarted, since each restart may have run some steps again. It does
+// so only if `own`, this launcher's last world, is the job's last and has its rank 0 here.
+void tell_of_success(const World& own, const WorldState& logged);
+
+// Ends the job with 75, by which a batch script knows that it should be run again.
+void ask_for_requeue(const Plan& plan);
+
 }  // namespace pset::launch

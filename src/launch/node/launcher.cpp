@@ -1,8 +1,5 @@
 #include "launch/node/launcher.hpp"
 
-#include <fcntl.h>
-#include <malloc.h>
-#include <sys/file.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
@@ -10,11 +7,14 @@
 #include "directory/job_status.hpp"
 #include "launch/environment/root_port.hpp"
 #include "launch/membership/block_member.hpp"
+#include "launch/membership/early_finish.hpp"
 #include "launch/membership/quorum_watch.hpp"
 #include "launch/membership/shutdown_barrier.hpp"
 #include "launch/membership/slot_pool.hpp"
 #include "launch/node/final_status.hpp"
+#include "launch/node/setup.hpp"
 #include "launch/world/hang_watch.hpp"
+#include "launch/world/peer_waits.hpp"
 #include "launch/world/rank_group.hpp"
 #include "launch/world/start_checks.hpp"
 #include "os/network_watch.hpp"
@@ -63,6 +63,8 @@ class Launcher {
   // As processes were told, if the job has ended.
   [[nodiscard]] std::optional<int> ended_with() const { return ended_with_; }
 
+  [[nodiscard]] const World& world() const { return machine_.world(); }
+
   Result<Quit> run() {
     if (plan_.in_place) {
       membership_ = std::make_unique<InPlace>(plan_, events_, output_, supervision_, leavers_);
@@ -72,13 +74,10 @@ class Launcher {
     if (const Result<> opened = membership_->open(); !opened) return tl::unexpected(opened.error());
     while (true) {
       if (supervision_.owes_output() && output_.is_drained()) supervision_.owe_output(false);
-      // Our arrival stands if this node is lost, and the job must then not wait for its report.
-      if (has_finished_ && output_.is_drained() && crew_.doubt().empty()) {
-        has_finished_ = false;
-        supervision_.set_stake(Stake::kNone);
-      }
+      const bool is_output_written = output_.is_drained();  // before we look for its loss
       report_loss(output_, supervision_);
       supervision_.serve(current_time());
+      follow_other_nodes(is_output_written);
       const bool held = is_held();
       membership_->note_hold(held);
       membership_->show_life();
@@ -91,8 +90,6 @@ class Launcher {
       gate_.serve(current_time());
       gate_.note_slow_start(current_time(), crew_.start_delay());
       serve_watchdog();
-      if (joint_exit_.serve(current_time(), machine_.world(), supervision_.notice().world))
-        events_.emplace_back(WindDown{});
       serve_outage(current_time());
       // Before the failures that it may explain.
       if (interfaces_.take_change(machine_.world().ips)) events_.emplace_front(Flapped{});
@@ -118,6 +115,19 @@ class Launcher {
   }
 
  private:
+  void follow_other_nodes(bool is_output_written) {
+    const Time now = current_time();
+    const bool is_safe = is_output_written && !(crew_.keeper() && crew_.keeper()->unsettled());
+    if (auto end = early_finish_.serve(now, is_safe, *membership_))
+      carry_out(EndJob{*std::move(end)});
+    supervision_.send();
+    membership_->outlive_versions(early_finish_.outlives_versions());
+    if (early_finish_.is_dispensable()) joint_exit_.note_dispensable();
+    if (joint_exit_.serve(now, machine_.world(), supervision_.notice().world))
+      events_.emplace_back(WindDown{});
+    if (peer_waits_.serve(now)) events_.emplace_back(PeersGone{});
+  }
+
   // A seal can be committed only while we are in the world, and a spare fetches only once we
   // aren't.
   void leave(Quit quit) {
@@ -142,6 +152,7 @@ class Launcher {
                ((keeper && keeper->unsettled() && supervision_.notice().world.current) ||
                 may_others_be_saving());
       });
+      if (!quit.job_over && joint_exit_.asks_for_requeue()) ask_for_requeue(plan_);
       membership_->leave();
     }
     if (!keeper) return;
@@ -289,6 +300,8 @@ class Launcher {
     bool acted = false;
     for (; !events_.empty() && !quit_; events_.pop_front()) {
       if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
+      if (const auto* exited = std::get_if<RankExited>(&events_.front()))
+        joint_exit_.note_exit(*exited);
       if (is_failure_of_a_rank(events_.front())) were_ranks_cut_short_ = true;
       if (const auto* signalled = std::get_if<Signalled>(&events_.front());
           signalled && !ended_with_ && asks_to_leave(signalled->signal)) {
@@ -326,7 +339,8 @@ class Launcher {
                        output_.note_loss("a write to its file hangs");
                        supervision_.owe_output(false);
                      }
-                     has_finished_ = were_ranks_cut_short_ = false;
+                     were_ranks_cut_short_ = false;
+                     early_finish_.begin();
                      was_port_taken_ = is_root_port_taken(machine_.world());
                      if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
                      watch_over(machine_.world());
@@ -345,14 +359,14 @@ class Launcher {
                    [&](KillRanks) { kill_ranks(current_time()); },
                    [&](const Arrive& arrive) {
                      gate_.cancel();
-                     has_finished_ =
-                         arrive.ending.kind == Ending::Kind::kFinished && !plan_.in_place;
-                     membership_->arrive(arrive.ending);
+                     early_finish_.arrive(current_time(), arrive.ending, !crew_.doubt().empty(),
+                                          *membership_);
                    },
                    [&](Confirm) { membership_->confirm(); },
                    [&](const GiveWay& how) { gate_.step_aside(machine_.world(), how); },
                    [&](Linger) {
-                     were_ranks_cut_short_ = true;  // whatever they exit with
+                     // Ranks that have had a signal have not finished, whatever they exit with.
+                     were_ranks_cut_short_ = true;
                      membership_->linger();
                    },
                    [&](const EndJob& job) {
@@ -375,7 +389,7 @@ class Launcher {
   }
 
   void wait() {
-    crew_.note_latest_world(membership_->latest_world());
+    if (!early_finish_.outlives_versions()) crew_.note_latest_world(membership_->latest_world());
     crew_.tidy();
     Poller poller;
     poller.add(interfaces_.descriptor(), [] {});
@@ -419,6 +433,8 @@ class Launcher {
   std::optional<Watchdog> watchdog_;
   PeerWatch peers_;
   JointExit joint_exit_;
+  EarlyFinish early_finish_{plan_, machine_.world(), supervision_};
+  PeerWaits peer_waits_{plan_, machine_.world(), crew_, supervision_};
   Interfaces interfaces_;
   Bystander bystander_;
   std::set<int> owed_to_crew_;  // signals, until the bystander has told who else had them
@@ -430,41 +446,8 @@ class Launcher {
   std::optional<int> ended_with_;
   std::optional<std::pair<End, Time>> due_end_;  // to go to the log, by that time at the latest
   std::optional<Quit> quit_;
-  bool has_finished_ = false;  // its ranks have, and their output may be on its way
-  bool suspending_ = false;    // once the machine has stopped the ranks
+  bool suspending_ = false;  // once the machine has stopped the ranks
 };
-
-// Models need a huge `ulimit -s`. Each of our threads would reserve that, and a heap of 64 MiB, out
-// of a `ulimit -v`.
-void keep_threads_small() {
-  constexpr size_t kStackBytes = 2 << 20;
-  constexpr int kHeaps = 4;
-  pthread_attr_t attributes;
-  pthread_attr_init(&attributes);
-  pthread_attr_setstacksize(&attributes, kStackBytes);
-  pthread_setattr_default_np(&attributes);
-  pthread_attr_destroy(&attributes);
-  mallopt(M_ARENA_MAX, kHeaps);
-}
-
-// A fence has one part for each node.
-Result<Descriptor> claim_node(const Plan& plan) {
-  const std::filesystem::path path = plan.dir / "_pset.launcher";
-  Descriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  if (!lock) return fail_errno("write in " + plan.dir.string());
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-  return fail(PSET_BAD_ARGUMENT,
-              "{} already has a launcher; start one on each node, all for the same set",
-              plan.dir.string());
-}
-
-// It is the recording of our input, and its lock is for writing output.
-Result<Descriptor> open_shared_file(const Plan& plan) {
-  if (plan.shared_file.empty()) return record_input();
-  Descriptor file(open(plan.shared_file.c_str(), O_RDWR | O_CLOEXEC));
-  if (!file) return fail_errno("open a file for the ranks' input");
-  return file;
-}
 
 Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descriptor& shared,
                      ProgressSigns& signs) {
@@ -477,6 +460,7 @@ Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descript
           std::make_unique<Launcher>(plan, signals, *scratch, *output, *input, supervision, signs);
       const Result<Quit> quit = launcher->run();
       const std::optional<int> ended_with = launcher->ended_with();
+      const World world = launcher->world();
       launcher.reset();
       input.reset();
       scratch.reset();  // before the output is waited for
@@ -484,8 +468,10 @@ Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descript
       report_loss(*output, supervision);
       supervision.owe_output(false);
       if (!is_written) std::ignore = output.release();
-      return quit.and_then(
+      Result<int> status = quit.and_then(
           [&](Quit how) { return await_exit_status(plan, supervision, how, ended_with, signals); });
+      if (status == 0) tell_of_success(world, supervision.notice().world);
+      return status;
     });
   });
 }

@@ -243,9 +243,16 @@ void WireUp::hold_fences(bool held) {
   if (waiting) give_next();
 }
 
+WireUp::Wait WireUp::wait_for_peers() const {
+  if (!is_next_of_mpi()) return Wait::kNone;
+  return has_passed_fence_ ? Wait::kLaterFence : Wait::kFirstFence;
+}
+
 // Only MPI's parts are held. Word of a rank without MPI would be lost with the node's last rank.
-bool WireUp::is_next_held() const {
-  if (!held_ || parts_.empty()) return false;
+bool WireUp::is_next_held() const { return held_ && is_next_of_mpi(); }
+
+bool WireUp::is_next_of_mpi() const {
+  if (parts_.empty()) return false;
   const auto speaker = static_cast<Speaker>(parts_.front()[0]);
   return speaker == Speaker::kPmi || speaker == Speaker::kPmix;
 }
@@ -270,6 +277,7 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
     events_.emplace_back(Unfit{"only some launchers have --keep; give it to all, or to none"});
     return;
   }
+  has_passed_fence_ = true;
   if (speaker == Speaker::kPmi) gathered_.push_back(gathered);
   FenceOver over;
   for (const fence::Part& part : gathered.parts()) {

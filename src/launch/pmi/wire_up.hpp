@@ -19,6 +19,9 @@ namespace pset::launch {
 
 class WireUp {
  public:
+  // Where all of the node's ranks wait for other nodes'. MPI_Init has the first fence.
+  enum class Wait : uint8_t { kNone, kFirstFence, kLaterFence };
+
   // `world` must outlive it. Without a helper it offers only PMI-1. In place it has no fence.
   WireUp(const World& world, std::optional<fence::Client> fence, std::unique_ptr<Helper> helper,
          std::deque<Event>& events);
@@ -56,6 +59,7 @@ class WireUp {
   [[nodiscard]] std::optional<fence::Client> take_fence() { return std::move(fence_); }
   [[nodiscard]] std::unique_ptr<Helper> take_helper() { return std::move(helper_); }
   [[nodiscard]] Stage stage(size_t position) const { return progress_[position].stage; }
+  [[nodiscard]] Wait wait_for_peers() const;
   [[nodiscard]] bool speaks_pmi() const { return speaker_ == Speaker::kPmi; }
   // Null if there is none.
   [[nodiscard]] const Helper* helper() const { return helper_.get(); }
@@ -89,6 +93,7 @@ class WireUp {
   void lose_fence(const Error& error);
   void handle(Speaker speaker, const ProtocolEvent& event);
   void enter_fence(Speaker speaker, std::string_view bytes);
+  [[nodiscard]] bool is_next_of_mpi() const;
   [[nodiscard]] bool is_next_held() const;
   void give_next();
   void finish_fence(const fence::Gathered& gathered);
@@ -109,6 +114,7 @@ class WireUp {
   std::map<uint32_t, Doubt> doubts_;  // by rank
   Speaker speaker_ = Speaker::kNone;
   bool held_ = false;
+  bool has_passed_fence_ = false;          // one of MPI's
   std::optional<size_t> first_out_;        // of those, the one that ran the fewest MPI programs
   std::deque<std::string> parts_;          // for our open fences; the first is given, or held
   std::vector<fence::Gathered> gathered_;  // which pmi_ points into

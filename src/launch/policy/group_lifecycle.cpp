@@ -1,5 +1,7 @@
 #include "launch/policy/group_lifecycle.hpp"
 
+#include <sysexits.h>
+
 #include <csignal>
 
 #include "base/duration.hpp"
@@ -20,7 +22,22 @@ std::string explain_start(uint32_t rank, int status) {
   return fmt::format("rank {} could not start here, with status {}", rank, status);
 }
 
+std::string name_losses(std::span<const std::string> nodes) {
+  constexpr size_t kMostNames = 8;
+  const std::span named = nodes.first(std::min(nodes.size(), kMostNames));
+  const std::string rest = fmt::format(" and {} more", nodes.size() - named.size());
+  return fmt::format("it has lost {}{}", fmt::join(named, ", "),
+                     nodes.size() > kMostNames ? rest : "");
+}
+
+// A scheduler signals all processes in some order, so the launcher's own signal may follow this.
+bool may_answer_signal(const Ending& ending) {
+  return (ending.kind == Kind::kSignalled && ending.status == status_for(SIGTERM)) ||
+         (ending.kind == Kind::kExited && ending.status == EX_TEMPFAIL);
+}
+
 std::string cause_of(const Met& met, bool same_shape) {
+  if (!met.lost.empty()) return name_losses(met.lost);
   if (!same_shape) return "its members have changed";
   if (met.least.kind == Kind::kOutOfTouch) return "a node was out of touch";
   if (met.least.kind == Kind::kRestarted) return "pset restart asked for it";
@@ -195,14 +212,15 @@ void Machine::on(RanksGone gone) {
     if (!excused_ && ending_.is_failure()) excused_ = ending_;
     ending_ = {.kind = Kind::kPortTaken, .wall_time = ending_.wall_time};
   }
-  if (!doubt_ && (gone.ran || !give_way())) return arrive();
+  if (!doubt_ && (gone.ran || !give_way(gone))) return arrive();
   phase_ = Phase::kDoubting;
 }
 
-// Only a try on another node shows whose fault a failed start is. The first world gets none: its
-// script may have a mistyped step that a second run skips.
-bool Machine::give_way() {
-  if (!ending_.lacks_program() || world_.in_place || world_.restarts == 0) return false;
+// Only a try on another node shows whose fault a failed start is. The first world gets one only if
+// the program's own file is at fault: a script may have a mistyped step that a second run skips.
+bool Machine::give_way(const RanksGone& gone) {
+  if (!ending_.lacks_program() || world_.in_place) return false;
+  if (world_.restarts == 0 && !gone.lacked_file) return false;
   // One fault may take the program from many members. Only spares show that it starts nowhere.
   const bool is_news = !follows_failed_start_ || is_newcomer();
   Crashes counted = crashes_;
@@ -266,6 +284,10 @@ void Machine::on(const JobEnded& ended) {
   const Ending last = excused_.value_or(ending_);
   const bool has_failed = last.is_crash() || (last.is_failure() && last.kind != Kind::kUnfinalized);
   if (finishing_ && has_failed && !world_.in_place) fail_after_end(last);
+  // Ranks that have had SIGTERM have not finished, whatever they exit with.
+  if (finishing_ && winding_down_)
+    cut_results_short("the job was ended after this node's ranks had had SIGTERM",
+                      status_for(SIGTERM));
   if (!exit_status_) leave(to_exit_status(ended.status), finishing_ ? SIGCONT : SIGTERM);
   if (phase_ == Phase::kStopped) continue_ranks();
 }
@@ -291,10 +313,20 @@ void Machine::on(Signalled signalled) {
 
 // The leaver's new version, or the end of the grace, kills what is left.
 void Machine::on(WindDown /*down*/) {
-  if (phase_ != Phase::kRunning || exit_status_ || std::exchange(winding_down_, true)) return;
+  if (phase_ != Phase::kRunning && phase_ != Phase::kStopped) return;
+  if (exit_status_ || std::exchange(winding_down_, true)) return;
   note({Kind::kOvertaken});
   signal_due_ = clocks_.now + policy_.grace;
   effects_.emplace_back(SignalRanks{SIGTERM});
+}
+
+void Machine::on(PeersGone /*gone*/) {
+  if (!has_ranks()) return;
+  if (finishing_)
+    return cut_results_short("this node's ranks wait in MPI for ranks that are gone", 1);
+  if (exit_status_) return;
+  note({Kind::kOvertaken});
+  kill_ranks();
 }
 
 void Machine::on(Tick tick) {
@@ -355,10 +387,9 @@ void Machine::fail(const Ending& ending, Duration ago) {
     spent_.insert(ending.rank);
   if (ending_.is_failure() && ending_.rank == ending.rank) return;
   note(ending, ago);
-  // A scheduler signals all processes in some order, and other ranks may be saving their state.
-  // In place the rank's own death has ended the world.
-  const bool terminated = ending.kind == Kind::kSignalled && ending.status == status_for(SIGTERM);
-  if (!terminated || world_.in_place || phase_ == Phase::kKilling) return kill_ranks();
+  // Other ranks may be saving their state. In place the rank's own death has ended the world.
+  if (!may_answer_signal(ending) || world_.in_place || phase_ == Phase::kKilling)
+    return kill_ranks();
   if (!signal_due_) signal_due_ = clocks_.now + policy_.signal_spread();
 }
 
@@ -407,10 +438,14 @@ void Machine::leave(int status, int signal) {
 
 // The other ranks may wait for that one in MPI for ever.
 void Machine::fail_after_end(const Ending& ending) {
+  cut_results_short(fmt::format("rank {} {}, after the job's end", ending.rank, ending.describe()),
+                    std::max(to_exit_status(ending.status), 1));
+}
+
+void Machine::cut_results_short(std::string_view why, int status) {
   finishing_ = false;
-  effects_.emplace_back(
-      Say{fmt::format("rank {} {}, after the job's end", ending.rank, ending.describe())});
-  leave(std::max(to_exit_status(ending.status), 1), SIGTERM);
+  effects_.emplace_back(Say{std::string(why)});
+  leave(status, SIGTERM);
 }
 
 void Machine::quit() {

@@ -32,8 +32,9 @@ namespace pset::launch {
 struct Met {
   World world;
   Ending least;
-  std::string culprit;           // the name of least.rank: "rank 5 (atmosphere/1 on node 2)"
-  std::vector<int64_t> crashes;  // as counted by a launcher that was swapped out of the last world
+  std::string culprit;            // the name of least.rank: "rank 5 (atmosphere/1 on node 2)"
+  std::vector<int64_t> crashes;   // as counted by a launcher that was swapped out of the last world
+  std::vector<std::string> lost;  // the last world's nodes that this one lacks: "node 2 (cn17)"
 };
 
 // How far a rank has come with MPI.
@@ -80,6 +81,7 @@ struct CheckpointKept {};
 struct RanksGone {
   bool ran = true;           // each has shown that its program can start here
   bool lacked_port = false;  // another program had the one on which rank 0 was to listen
+  bool lacked_file = false;  // a program's own file or its libraries are missing on this node
 };
 
 // What the node knows of the running world's version.
@@ -114,6 +116,9 @@ struct Signalled {
 // Another launcher of the running world is leaving at a signal that has not come here.
 struct WindDown {};
 
+// The node's ranks wait in MPI_Init or MPI_Finalize for ranks that will never come.
+struct PeersGone {};
+
 // Comes after each Met, and by Machine::deadline().
 struct Tick {
   Lease lease;           // of the last Met's world
@@ -124,7 +129,7 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
 using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked,
                            Confirmed, JobEnded, Unfit, Signalled, Tick, FilesRemoved,
-                           CheckpointKept, LockHeld, MustStay, WindDown>;
+                           CheckpointKept, LockHeld, MustStay, WindDown, PeersGone>;
 
 // ---- Effects ----
 
@@ -233,7 +238,8 @@ class Machine {
   [[nodiscard]] Time deadline() const;
   // The ranks are held, stopped or asked to exit, so no progress can be expected of them.
   [[nodiscard]] bool holds_up_ranks() const {
-    return held_until_ || !has_lease() || phase_ == Phase::kStopped || exit_status_;
+    return held_until_ || !has_lease() || phase_ == Phase::kStopped || exit_status_ ||
+           winding_down_;
   }
   // They have had no lease for so long that successors, if there are any, should have their locks.
   [[nodiscard]] bool must_free_locks() const;
@@ -265,6 +271,7 @@ class Machine {
   void on(const Unfit& unfit);
   void on(Signalled signalled);
   void on(WindDown);
+  void on(PeersGone);
   void on(Tick tick);
 
   [[nodiscard]] bool has_same_members(const World& next) const;
@@ -276,7 +283,7 @@ class Machine {
   [[nodiscard]] std::optional<End> judge(const Met& met);
   void note(Ending ending, Duration ago = {});
   void fail(const Ending& ending, Duration ago);
-  [[nodiscard]] bool give_way();
+  [[nodiscard]] bool give_way(const RanksGone& gone);
   void arrive();
   void lose_touch();
   void follow_lease();
@@ -285,6 +292,7 @@ class Machine {
   void continue_ranks();
   void kill_ranks();
   void fail_after_end(const Ending& ending);
+  void cut_results_short(std::string_view why, int status);
   void leave(int status, int signal);
   void quit();
 

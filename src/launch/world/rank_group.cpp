@@ -212,7 +212,7 @@ void Crew::serve(Time now) {
       const std::optional<size_t> position = position_in(present_->world, owed.slot);
       return !position || ranks.has_given(*position, owed.warning);
     });
-    events_.emplace_back(RanksGone{have_ranks_run()});
+    events_.emplace_back(RanksGone{.ran = have_ranks_run(), .lacked_file = lacks_program_file()});
     if (present_->spared.empty()) {
       litter_.push_back(present_->folder);
       last_ranks_.emplace(std::move(ranks));
@@ -240,6 +240,7 @@ void Crew::report(const Ranks::Ended& ended, Time now) {
   const Verdict& verdict = ended.verdict;
   const Duration ago = now - verdict.time;
   present_->wire_up.note_exit(ended.position, verdict.kind == kFinished);
+  if (Ending{verdict.kind, rank, verdict.status}.lacks_program()) present_->has_failed_start = true;
   if (verdict.kind == kFinished || verdict.kind == kExited || verdict.kind == kSignalled) {
     events_.emplace_back(RankExited{rank, verdict.status, present_->wire_up.stage(ended.position),
                                     verdict.kind == kSignalled, ago, now});
@@ -366,11 +367,36 @@ void Crew::count_delay(Time now) {
       !part.held && !part.stopped && now < leased_until_ && part.kill_all_at == kNever;
   const bool is_ready = part.wire_up.is_ready() && (!part.input || part.input->is_ready());
   const bool waits = answered < part.ranks.size() || (part.starting && !is_ready) ||
-                     (!part.starting && !have_ranks_run() &&
-                      part.execs.is_one_stuck(now, part.ranks, part.world.local.size()));
+                     (!part.starting && is_start_stuck(now));
   const size_t steps = answered + (part.input ? part.input->steps() : 0);
   const bool has_moved = std::exchange(part.steps, steps) != steps;
   part.delay = is_free && waits && !has_moved ? part.delay + elapsed : Duration();
+}
+
+void Crew::note_awaited() {
+  if (present_) present_->is_awaited = true;
+}
+
+bool Crew::is_start_stuck(Time now) {
+  Part& part = *present_;
+  if (!part.is_awaited && have_ranks_run()) return false;
+  std::vector<size_t> suspects;
+  for (size_t position = 0; position < part.world.local.size(); ++position) {
+    if (!part.is_awaited || part.wire_up.stage(position) < Stage::kInitialized)
+      suspects.push_back(position);
+  }
+  const auto proof = part.is_awaited ? ExecWatch::Proof::kAnyProcess : ExecWatch::Proof::kWholeRank;
+  return !suspects.empty() && part.execs.is_one_stuck(now, part.ranks, suspects, proof);
+}
+
+// A wrapper may set the libraries' path itself, so of its program only the file is looked for.
+bool Crew::lacks_program_file() const {
+  if (!present_->has_failed_start) return false;
+  if (present_->ranks.has_failed_exec()) return true;
+  return std::ranges::any_of(present_->world.local, [&](const LocalRank& rank) {
+    const Program& program = plan_.programs[rank.program];
+    return plan_.is_wrapped ? !find_program(program.file) : lacks_library(program);
+  });
 }
 
 void Crew::look(Time now) {

@@ -46,6 +46,12 @@ class Crew {
   [[nodiscard]] std::string_view doubt() const { return last_ranks_ ? last_ranks_->doubt() : ""; }
   // For how long no further rank has started, though it waited only for this node's own work.
   [[nodiscard]] Duration start_delay() const { return present_ ? present_->delay : Duration(); }
+  [[nodiscard]] WireUp::Wait wait_for_peers() const {
+    return present_ ? present_->wire_up.wait_for_peers() : WireUp::Wait::kNone;
+  }
+  // Most other nodes have waited in MPI_Init for --init-limit. From now on any process that hangs
+  // on a file counts as a delay of the start, if its rank has yet to call MPI_Init.
+  void note_awaited();
   // Null without --keep.
   [[nodiscard]] Keeper* keeper() { return keep_.get(); }
 
@@ -84,6 +90,8 @@ class Crew {
     Time kill_all_at = kNever;
     std::map<size_t, std::string> spared;
     std::vector<Ranks::Ended> exits;  // that are not yet reported
+    bool has_failed_start = false;    // a rank has exited with 126 or 127
+    bool is_awaited = false;          // see note_awaited()
   };
 
   [[nodiscard]] Result<Kit> make_kit();
@@ -100,6 +108,8 @@ class Crew {
   void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);
   void count_delay(Time now);
+  [[nodiscard]] bool is_start_stuck(Time now);
+  [[nodiscard]] bool lacks_program_file() const;
   void look(Time now);
   [[nodiscard]] Time next_look() const;
   [[nodiscard]] bool have_ranks_run() const;

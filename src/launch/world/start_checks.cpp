@@ -25,9 +25,9 @@ void Gate::begin(const World& world, const StartRanks& start, Time now) {
   serve(now);
 }
 
-// A newcomer that has failed too would leave during a wait for spares.
+// A newcomer that has failed too would leave during a wait for spares. The first world has none.
 void Gate::step_aside(const World& world, const GiveWay& how) {
-  spares_due_ = {};
+  if (world.restarts != 0) spares_due_ = {};
   step_ = Step::kAside;
   swap_ = {world.set, how.reason, how.crashes};
 }

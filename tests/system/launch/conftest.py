@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from harness import BIN, LAYOUT, PATIENCE_S, ROOT, eventually
 from kept_world import RANK, WITH_PSET, Job
+from launched_nodes import NO_RESTARTS
 
 # Says what it was told, and waits like the probe does.
 SHELL_RANK = r"""
@@ -52,6 +53,10 @@ class World:
     def lose_node(self, node):
         self.cluster.kill_daemon(node)
         os.kill(self.launcher_pid(node), signal.SIGKILL)
+
+    def other_errors(self) -> str:
+        """Standard error, without the line of a job that has succeeded in its first world."""
+        return self.errors.read_text().replace(NO_RESTARTS, "", 1)
 
     def log(self):
         return self.cluster.pset("log").stdout

@@ -8,6 +8,7 @@ import pytest
 from harness import BIN, eventually
 
 TWO_RANKS = '[[set]]\nname = "coupled"\nranks = "0-1"\n'
+NO_RESTARTS = "pset: the job has ended with status 0, after 0 restarts\n"
 
 
 def loading_everywhere(variables):

@@ -42,7 +42,7 @@ def test_output_comes_in_whole_lines_and_input_goes_to_rank_0(start_world, tmp_p
     assert sorted(world.output.read_text().splitlines()) == sorted(
         f"{rank}: {line} {'' if rank else 'deck'} [1,2]"
         for rank in range(6) for line in range(1, 20001))
-    assert sorted(world.errors.read_text().splitlines()) == [f"{rank}: oops" for rank in range(6)]
+    assert sorted(world.other_errors().splitlines()) == [f"{rank}: oops" for rank in range(6)]
 
 
 def test_output_that_nobody_reads_holds_up_no_restart(make_cluster):

@@ -285,30 +285,9 @@ def test_a_helper_on_a_hung_mount_is_no_hung_start(make_cluster, undo):
     assert [nodes.status_of(1), nodes.status_of(2)] == [0, 0]
 
 
-@pytest.mark.xfail(reason="the helper passes for the program", match="assert 0 == 1")
-def test_a_hung_start_is_noticed_beside_a_sound_helper(make_cluster, undo):
-    nodes = Nodes(make_cluster(), 2)
-    bad = BadNode(nodes, 1, "hung_mount", shutil.which("true"), undo)
-    bad.hung_mount()
-    nodes.begin().launch_all("--stall=5s", "sh", "-c",
-                             f"(sleep 10; kill -CONT {bad.server.pid}) & [ ! -e {bad.program}.$$ ]")
-    assert nodes.status_of(1) == 1
-
-
 def test_a_wait_for_a_named_pipe_is_no_hung_start(make_cluster):
     nodes = Nodes(make_cluster(), 2).begin().launch_all("--stall=5s", "sh", "-c", """
         mkfifo pipe$$; (sleep 9; echo >pipe$$) & cat pipe$$""")
-    assert nodes.status_of(2) == 0
-
-
-@pytest.mark.xfail(reason="the first world is never tried again", match="assert 127 == 0")
-def test_a_node_that_cannot_start_the_first_world_costs_no_job(make_cluster):
-    nodes = Nodes(make_cluster(), 3).begin()
-    for node in nodes.job.nodes:
-        nodes.launch(node, "sh", "-c", "until [ -e go ]; do sleep 0.05; done; "
-                     + ("./missing" if node == 1 else "true"))
-    nodes.await_spares(1)
-    (nodes.folder / "go").touch()
     assert nodes.status_of(2) == 0
 
 

@@ -147,7 +147,7 @@ def test_a_graph_that_may_be_reordered_is_made_in_silence(start_world, compile_m
           return MPI_Finalize();
         }""")
     world = start_world(program=[program])
-    assert world.status() == 0 and world.errors.read_text() + world.output.read_text() == ""
+    assert world.status() == 0 and world.other_errors() + world.output.read_text() == ""
 
 
 @pytest.fixture

@@ -1,6 +1,5 @@
 """Launchers that are asked to leave take no checkpoint along, on disk or in memory."""
 
-import contextlib
 import os
 import shutil
 import signal
@@ -158,8 +157,7 @@ def test_ranks_that_are_signalled_over_a_node_timeout_late_write_their_checkpoin
         trap 'echo saved; exit' TERM; ln -s $$ saver; echo began; while :; do sleep 0.05; done""")
     nodes.await_words("began", 2)
     nodes.launchers[2].terminate()
-    with contextlib.suppress(AssertionError):
-        eventually(lambda: has_exited(int(os.readlink(nodes.folder / "saver"))), 15)
+    eventually(lambda: has_exited(int(os.readlink(nodes.folder / "saver"))))
     nodes.launchers[1].terminate()
     nodes.status_of(1)
     assert "saved" in nodes.output().splitlines(), "nothing was saved"
@@ -175,6 +173,53 @@ def test_a_signal_to_one_launcher_lets_the_world_commit_and_go_on_with_a_spare(m
     nodes.await_spares(1)
     send_away(nodes, 2)
     assert nodes.status_of(1) == 0 and nodes.output().count("it finds 7") == 2
+
+
+def test_pset_end_gives_no_0_for_ranks_that_a_finished_launchers_signal_has_stopped(make_cluster):
+    """Rank 0's launcher has no rank left, and passes its signal on since it watches for hangs."""
+    nodes = Nodes(make_cluster(), 2).begin()
+    nodes.launch_all("--grace=10m", "--progress-limit=1h", sys.executable, "-uc", """if True:
+        import os, signal, pset
+        if os.environ["PSET_WORLD_RANK"] == "1":
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            me = pset.attach(role=pset.Role.OBSERVER)
+            print("began")
+            signal.sigwait([signal.SIGTERM])
+            me.end(0)""")
+    nodes.await_words("began")
+    nodes.expect(lambda: "node 0 has no rank left" in nodes.pset("log", "--all"))
+    nodes.launchers[1].terminate()
+    assert nodes.status_of(2) == TERMINATED
+
+
+ASKING_FOR_A_REQUEUE = "--grace=10m", "bash", "-c", f"""[ $PSET_RESTARTS = 0 ] || exit 0
+    if [ $PSET_WORLD_RANK = 0 ]; then
+      trap 'while [ -e /proc/$(readlink first) ]; do sleep 0.05; done
+            {BIN}/pset checkpoint 7; echo committed $?; exit 1' TERM
+    else
+      ln -s $$ first; trap 'exit 75' TERM
+    fi
+    echo began; while :; do sleep 0.05; done"""
+
+
+@pytest.mark.parametrize("first", ["launchers", "rank"])
+def test_an_exit_with_75_ends_a_job_whose_launchers_are_all_signalled(make_cluster, first):
+    nodes = Nodes(make_cluster(), 2).begin("--node-timeout=10m").launch_all(*ASKING_FOR_A_REQUEUE)
+    nodes.await_words("began", 2)
+    if first == "rank":
+        os.kill(rank := int(os.readlink(nodes.folder / "first")), signal.SIGTERM)
+        eventually(lambda: has_exited(rank))
+    send_away(nodes, 1, 2)
+    assert "committed 0" in nodes.output().splitlines()
+    assert nodes.job.pset(1, "wait", "--patience", "0", "--timeout", "10s").returncode == 75
+
+
+def test_an_exit_with_75_at_one_launchers_signal_ends_no_job(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin().launch_all(*ASKING_FOR_A_REQUEUE)
+    nodes.await_words("began", 2)
+    nodes.await_spares(1)
+    send_away(nodes, 2)
+    assert nodes.status_of(1) == 0
 
 
 def hasty(words, grace="3s"):
@@ -319,8 +364,6 @@ def test_the_status_shows_no_checkpoint_that_was_given_up(make_cluster):
     nodes.expect(lambda: "checkpoint 3" in " ".join(nodes.pset("status").split()))
 
 
-@pytest.mark.xfail(reason="after the end, ranks may take any time",
-                   raises=subprocess.TimeoutExpired)
 def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
     nodes = Nodes(make_cluster(), 2).begin()
     subprocess.run(["mpicc.mpich", "-xc", "-", "-o", nodes.folder / "model", "-I", ROOT / "include",
@@ -347,7 +390,7 @@ def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
         }""")
     nodes.launch_all("--grace=1s", "./model")
     nodes.await_words("ended", 2)
-    assert nodes.launchers[1].wait(15) == 128 + signal.SIGKILL
+    assert nodes.status_of(1) == 128 + signal.SIGKILL
 
 
 def test_a_rank_has_its_files_until_it_dies_with_its_launcher(make_cluster, tmp_path, preload):

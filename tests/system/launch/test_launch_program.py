@@ -129,13 +129,13 @@ def test_a_wrapper_passes_on_the_kill_of_a_program_without_mpi(start, wrapper):
          "killed-monitor", "monitor-killed-by-a-tool", "timed-monitor"])
 def test_what_a_script_tolerates_is_no_fault_of_its_rank(start, model, script):
     world = start(script.format(model))
-    assert world.status() == 0 and "pset:" not in world.errors.read_text()
+    assert world.status() == 0 and "pset:" not in world.other_errors()
 
 
 @only("mpich")
 def test_a_trusted_wrapper_may_make_trial_runs(start, model):
     world = start(f"{model} raise=11; {model} exit=3; {model} {WHOLE}", "--trust-wrapper")
-    assert world.status() == 0 and "pset:" not in world.errors.read_text()
+    assert world.status() == 0 and "pset:" not in world.other_errors()
 
 
 @pytest.mark.parametrize("code, status", [(-1, 255), (0, 1), (137, 137), (256, 1), (1000, 232)])

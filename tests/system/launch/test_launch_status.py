@@ -11,6 +11,7 @@ from pathlib import Path
 import by_hand
 import pytest
 from harness import BIN, PATIENCE_S, eventually, stat_fields
+from launched_nodes import Nodes
 
 TWO_RANKS = '[[set]]\nname = "coupled"\nranks = "0-1"\n'
 CLOCK_A_MINUTE_BEHIND = """
@@ -124,6 +125,14 @@ def test_the_first_failure_gives_the_status_though_anothers_clock_is_behind(make
     assert [launcher.wait(PATIENCE_S) for launcher in launchers] == [40, 40]
 
 
+def test_ranks_that_fail_at_once_give_the_job_one_of_their_statuses(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin().launch_all("sh", "-c", """
+        echo began; until [ -e go ]; do sleep 0.001; done; exit $((3 + PSET_WORLD_RANK))""")
+    nodes.await_words("began", 2)
+    (nodes.folder / "go").touch()
+    assert [nodes.status_of(node) for node in (1, 2)] in ([3, 3], [4, 4])
+
+
 def test_the_report_counts_the_work_that_a_drain_undoes(start_world, shell_rank):
     world = start_world("--spare-nodes", 1, script="[ $PSET_WORLD_RANK$PSET_RESTARTS != 00 ] || "
                         f"{BIN}/pset checkpoint 1" + shell_rank)
@@ -148,8 +157,7 @@ def test_the_loss_of_a_node_that_has_finished_loses_nothing(start_world):
     world.finish()
 
 
-@pytest.mark.xfail(reason="any node's loss restarts the world", match="it ran again")
-def test_a_rank_that_has_finished_on_a_lost_node_does_not_run_again(start_world):
+def test_a_rank_runs_again_if_its_launcher_is_lost_before_it_has_seen_the_exit(start_world):
     world = start_world("--nodes", 2, "--spare-nodes", 1, "--node-timeout=20s",
                         "--process-timeout=40s", layout=TWO_RANKS, script="""
         echo ready; until [ -e go ]; do sleep 0.01; done; echo >>ran$PSET_WORLD_RANK""")
@@ -160,7 +168,7 @@ def test_a_rank_that_has_finished_on_a_lost_node_does_not_run_again(start_world)
     eventually(lambda: ran.exists() and ran.read_text())
     os.kill(world.launcher_pid(1), signal.SIGKILL)
     assert world.status() == 0
-    assert ran.read_text() == "\n", "it ran again"
+    assert ran.read_text() == "\n\n"
 
 
 def test_the_loss_of_a_finished_node_with_unwritten_output_is_no_success(make_cluster, request):
@@ -199,3 +207,25 @@ def test_a_node_that_has_no_descriptors_to_start_ranks_leaves_the_job(start_worl
     world.ranks(restarts=1, size=2)
     world.finish()
     assert "status 127" not in world.errors.read_text()
+
+
+def test_pset_end_gives_no_0_after_a_node_is_lost_though_no_launcher_has_acted(make_cluster):
+    nodes = Nodes(make_cluster(), 2).begin("--node-timeout=10m", "--process-timeout=10m")
+    nodes.launch_all(sys.executable, "-uc", """if True:
+        import os, time, pset
+        me = pset.attach(role=pset.Role.OBSERVER)
+        print("began")
+        while not os.path.exists("go" + os.environ["PSET_WORLD_RANK"]):
+            time.sleep(0.02)
+        me.end(0)""")
+    nodes.await_words("began", 2)
+    before = nodes.job.status(1)["epoch"]
+    nodes.launchers[1].send_signal(signal.SIGSTOP)
+    try:
+        nodes.launchers[2].kill()
+        nodes.expect(lambda: nodes.job.status(1)["epoch"] > before)
+        (nodes.folder / "go0").touch()
+        nodes.expect(lambda: nodes.job.status(1)["state"] in ("ending", "ended"))
+    finally:
+        nodes.launchers[1].send_signal(signal.SIGCONT)
+    assert nodes.status_of(1) == 74

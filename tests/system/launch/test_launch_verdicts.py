@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PATIENCE_S, eventually, has_exited, is_idle, run_pset, stat_fields
-from launched_nodes import Nodes
+from launched_nodes import NO_RESTARTS, Nodes
 from zombies import slow_to_go
 
 PMI_INIT = "echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -r _ <&$PMI_FD"
@@ -241,7 +241,7 @@ def test_mpichs_mend_is_loaded_from_a_folder_with_a_space(make_cluster, probe):
     done = subprocess.run([prefix / "pset", "run", "--mpi", "--dir", cluster.dir, "--layout",
                            cluster.layout(), "sh", "-c", "grep preload.so /proc/self/maps", probe],
                           stdin=subprocess.DEVNULL, capture_output=True, timeout=PATIENCE_S)
-    assert (done.returncode, done.stderr) == (0, b"")
+    assert (done.returncode, done.stderr) == (0, NO_RESTARTS.encode())
 
 
 @pytest.mark.parametrize("how", ["same", "back"])

@@ -120,6 +120,52 @@ TEST_F(MachineTest, AProgramThatNeverRanAnywhereEndsTheJob) {
   EXPECT_EQ(meet(brought_), "end:127");
 }
 
+TEST_F(MachineTest, TheFirstWorldTakesASpareOnlyIfTheProgramsOwnFileIsAtFault) {
+  begin();
+  EXPECT_EQ(step(RankExited{2, 127}), "kill");
+  EXPECT_EQ(step(RanksGone{.ran = false, .lacked_file = true}), "give-way");
+  EXPECT_EQ(step(MustStay{}), "arrive");
+  EXPECT_EQ(meet(brought_), "end:127");
+}
+
+TEST_F(MachineTest, RanksThatWereWoundDownHaveNeitherFinishedNorFailed) {
+  begin();
+  EXPECT_EQ(step(WindDown{}), "TERM");
+  EXPECT_EQ(step(RankExited{2, 0}), "");
+  EXPECT_EQ(step(RankExited{3, 1}), "");
+  EXPECT_EQ(step(RanksGone{}), "");
+  EXPECT_EQ(step(Checked{PSET_STATE_CHANGED}), "kill arrive");
+  EXPECT_EQ(brought_.kind, Kind::kOvertaken);
+}
+
+TEST_F(MachineTest, AWindDownEndsWithTheGrace) {
+  begin();
+  EXPECT_EQ(step(WindDown{}), "TERM");
+  EXPECT_EQ(run_for(9900ms), "");
+  EXPECT_EQ(run_for(100ms), "kill");
+}
+
+TEST_F(MachineTest, AnEndWith0DoesNotCoverRanksThatWereWoundDown) {
+  begin();
+  EXPECT_EQ(step(WindDown{}), "TERM");
+  EXPECT_EQ(step(RanksGone{}), "");
+  EXPECT_EQ(step(JobEnded{.in_our_world = true, .by_program = true}), "say linger CONT quit:143");
+}
+
+TEST_F(MachineTest, AnExitWith75WaitsForTheLaunchersOwnSignal) {
+  begin();
+  EXPECT_EQ(step(RankExited{2, 75}), "");
+  EXPECT_EQ(run_for(1s), "kill");
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(meet(brought_), "end:75");
+}
+
+TEST_F(MachineTest, RanksWhosePeersAreGoneDoNotFinish) {
+  begin();
+  end_with(PeersGone{});
+  EXPECT_EQ(brought_.kind, Kind::kOvertaken);
+}
+
 TEST_F(MachineTest, AFailedStartEndsTheJobOnlyOnceNoSpareTakesOver) {
   begin();
   ASSERT_EQ(crash(0, SIGKILL), "start");

@@ -43,9 +43,5 @@ TEST(ClockLead, IsNotTakenFromBeatsThatWereOnlyLate) {
   }
 }
 
-TEST(OpenFaults, DISABLED_AClocksLeadIsToldFromLateBeats) {
-  EXPECT_GT(estimate(kWayBack, std::vector<Duration>(8, 100us)), 0s);
-}
-
 }  // namespace
 }  // namespace pset

@@ -1,0 +1,36 @@
+#include "launch/world/peer_waits.hpp"
+
+#include "launch/membership/async_calls.hpp"
+
+namespace pset::launch {
+
+// A node that has passed the last fence may report its ranks' exits before our result has come.
+constexpr Duration kTimeForResult = std::chrono::seconds(3);
+
+bool PeerWaits::serve(Time now) {
+  const Duration elapsed = timer_.lap(now);
+  const supervision::Notice& notice = daemon_.notice();
+  const WorldState& logged = notice.world;
+  if (plan_.in_place || logged.set != world_.set) {
+    in_init_for_ = deserted_for_ = {};
+    return false;
+  }
+  const size_t nodes = world_.ranks_by_node().size();
+  const WireUp::Wait wait = crew_.wait_for_peers();
+
+  in_init_for_ = wait == WireUp::Wait::kFirstFence ? in_init_for_ + elapsed : Duration();
+  if (const auto answer = request_.take(); answer && !*answer) told_of_ = {};
+  const bool is_long = plan_.init_limit != Duration() && in_init_for_ >= plan_.init_limit;
+  if (is_long && logged.current && !request_.is_out() && told_of_ != world_.set) {
+    told_of_ = world_.set;
+    submit(request_, plan_.dir, {WorldNote{world_.set, InitAwaited{}}});
+  }
+  if (size_t{2} * logged.in_init.count() >= nodes) crew_.note_awaited();
+
+  const bool waits = wait != WireUp::Wait::kNone;
+  const bool is_deserted = waits && notice.unreported && *notice.unreported < nodes;
+  deserted_for_ = is_deserted ? deserted_for_ + elapsed : Duration();
+  return deserted_for_ >= kTimeForResult || (waits && logged.lacks_nodes);
+}
+
+}  // namespace pset::launch
