@@ -151,6 +151,18 @@ std::optional<End> loss_of_a_program(const Directory& directory) {
   return std::nullopt;
 }
 
+std::optional<End> loss_of_world(const Directory& directory, const End& end) {
+  const WorldState& world = directory.world();
+  if (!end.by_program || end.status != 0 || world.set.name.empty() || world.in_place ||
+      world.current || world.has_finished) {
+    return std::nullopt;
+  }
+  return End{
+      kResultsLost,
+      fmt::format("results may be lost: the world of {} was over when the program ended the job",
+                  to_string(world.set))};
+}
+
 bool has_members(const View& view) {
   bool any = false;
   view.for_each(

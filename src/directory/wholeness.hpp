@@ -47,4 +47,8 @@ enum class Hindrance : uint8_t {
 // If launchers have gone on without one of their world's sets, which faults shrank to nothing.
 [[nodiscard]] std::optional<End> loss_of_a_program(const Directory& directory);
 
+// If a program gives that end with 0 when its launched world is over, and so can't write its
+// results.
+[[nodiscard]] std::optional<End> loss_of_world(const Directory& directory, const End& end);
+
 }  // namespace pset

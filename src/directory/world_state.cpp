@@ -66,6 +66,7 @@ void WorldState::apply(Duration time, const Change& change, bool is_harmless) {
   if (const auto kept = checkpoint_in(change); kept && kept->set == set) note_progress({});
   if (change.drain && !change.drain->crashes.empty())
     handed = {restarts + 1, change.drain->crashes};
+  for (const Met& met : change.met) has_finished = has_finished || met.set == set;
   if (change.note) {
     std::visit(Overloaded{note_progress, note_end,
                           [&](const InitAwaited&) { in_init.set(change.note->node); },

@@ -38,6 +38,7 @@ struct WorldState {
   // The set has newer versions, which differ only in the ranks of dispensable nodes. No commit and
   // no fence of the world can succeed any more, but its other ranks may finish.
   bool lacks_nodes = false;
+  bool has_finished = false;  // its launchers have met again, which they do only to say so
 
   // A launcher is leaving at a signal, and has asked for SIGTERM for all of the world's ranks.
   [[nodiscard]] bool is_winding_down() const;
@@ -47,7 +48,7 @@ struct WorldState {
   void apply(Duration time, const Change& change, bool is_harmless);
   PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
               restart_asked, signal_count, signals, paused, in_place, earlier_signal_count,
-              earlier_signals, handed, in_init, finished, dispensable, lacks_nodes)
+              earlier_signals, handed, in_init, finished, dispensable, lacks_nodes, has_finished)
 };
 
 // The checkpoint that the change commits, on disk or in memory.

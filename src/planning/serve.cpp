@@ -161,6 +161,7 @@ class Server {
     const bool is_in_doubt = loss && !status.loss() && !status.awaited().empty();
     if (is_in_doubt) loss.reset();
     if (!loss) loss = loss_of_a_program(directory_);
+    if (!loss && status.awaited().empty()) loss = loss_of_world(directory_, end);
     Change change{.end = end, .author = request.author};
     if (directory_.ended()) {
       change = {.status = {{.conclusion = status.loss().value_or(end)}}};
@@ -199,6 +200,8 @@ class Server {
       if (const std::optional<EndCaller>& caller = next.caller(); caller)
         loss = directory_.open_repairs().loss(*caller, word.finished);
       if (!loss) loss = next.loss();  // which came later, and may be its consequence
+      if (const auto& end = directory_.ended(); !loss && end)
+        loss = loss_of_world(directory_, *end);
       change.conclusion = loss ? loss : directory_.ended();
     }
     batch_.writer().add({.status = std::move(change)});
