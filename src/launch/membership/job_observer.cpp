@@ -41,8 +41,7 @@ void Membership::serve_observer(Time now) {
     if (status != PSET_OK) report_failure(status, result);
     if (status != PSET_PENDING) daemon_gone_ = status == PSET_UNREACHABLE;
   }
-  // Time in which we did not run counts against nobody.
-  const Duration elapsed = std::min(now - std::exchange(served_, now), plan_.policy.longest_nap());
+  const Duration elapsed = timer_.lap(now);
   gone_for_ = daemon_gone_ && !held_ ? gone_for_ + elapsed : Duration();
   if (daemon_gone_ && !held_ && gone_for_ >= plan_.patience) {
     events_.emplace_back(Unfit{

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/descriptor.hpp"
+#include "base/running_timer.hpp"
 #include "launch/membership/async_calls.hpp"
 #include "launch/policy/options.hpp"
 
@@ -77,7 +78,7 @@ class Membership {
   bool held_ = false;
   std::optional<End> end_;
   Duration gone_for_{};
-  Time served_;
+  RunningTimer timer_{plan_.policy.longest_nap()};
 };
 
 }  // namespace pset::launch

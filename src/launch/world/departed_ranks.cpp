@@ -28,7 +28,7 @@ void Leavers::watch(Poller& poller) {
 
 void Leavers::serve(Time now) {
   // Time in which we did not run counts against nobody.
-  const Duration elapsed = std::min(now - std::exchange(served_, now), plan_.policy.longest_nap());
+  const Duration elapsed = timer_.lap(now);
   if (asked_by_ != 0) asked_for_ += elapsed;
   if (supervision_.notice().ended.value_or(End()).status != 0) signal(SIGTERM);
   remnants_.remove_if([&](Remnant& remnant) { return serve(remnant, now, elapsed); });

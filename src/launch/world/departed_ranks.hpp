@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/running_timer.hpp"
 #include "launch/environment/shm_folder.hpp"
 #include "launch/stdio/input_replay.hpp"
 #include "local/supervision_client.hpp"
@@ -45,7 +46,7 @@ class Leavers {
   std::list<Remnant> remnants_;
   int asked_by_ = 0;  // a signal, to exit
   Duration asked_for_{};
-  Time served_;
+  RunningTimer timer_{plan_.policy.longest_nap()};
 };
 
 }  // namespace pset::launch

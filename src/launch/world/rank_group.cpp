@@ -43,6 +43,7 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource
       input_(input),
       leavers_(leavers),
       events_(events),
+      timer_(kLookInterval),
       pmix_library_(modern_pmix_of(plan.programs)) {
   if (plan.keep)
     keep_ = std::make_unique<Keeper>(plan, scratch.make_lasting_folder(), output, events);
@@ -361,7 +362,7 @@ Result<> Crew::start_rank(size_t position) {
 
 void Crew::count_delay(Time now) {
   Part& part = *present_;
-  const Duration elapsed = std::min(now - std::exchange(served_, now), kLookInterval);
+  const Duration elapsed = timer_.lap(now);
   const size_t answered = part.ranks.answered();
   const bool is_free =
       !part.held && !part.stopped && now < leased_until_ && part.kill_all_at == kNever;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/running_timer.hpp"
 #include "launch/environment/shm_folder.hpp"
 #include "launch/pmi/wire_up.hpp"
 #include "launch/policy/options.hpp"
@@ -133,7 +134,7 @@ class Crew {
   AskedWarnings asked_;
   std::set<SlotWarning> owed_;  // of those, the ones that may not have been given
   Time leased_until_;
-  Time served_;
+  RunningTimer timer_;
   std::string pmix_library_;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
 };

@@ -43,7 +43,7 @@ void Gate::cancel() {
 }
 
 void Gate::serve(Time now) {
-  const Duration elapsed = std::min(now - std::exchange(served_, now), plan_.policy.longest_nap());
+  const Duration elapsed = timer_.lap(now);
   if (step_ == Step::kRoom) without_room_ += elapsed;
   if (step_ == Step::kPause && now >= paused_until_) step_ = Step::kRoom;
   if (step_ == Step::kRoom) await_room(now);

@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "base/running_timer.hpp"
 #include "launch/environment/shm_folder.hpp"
 #include "launch/policy/options.hpp"
 #include "launch/stdio/output.hpp"
@@ -60,7 +61,7 @@ class Gate {
   Step step_ = Step::kShut;
   Time paused_until_;
   Time give_way_at_;
-  Time served_;
+  RunningTimer timer_{plan_.policy.longest_nap()};
   Duration without_room_{};
   Time spares_due_ = kNever;  // those that were started with this launcher have attached by then
   Swap swap_;                 // with no reason if the node is not suspect
