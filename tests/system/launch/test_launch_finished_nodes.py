@@ -107,6 +107,7 @@ def test_pset_restart_works_after_that_loss(make_cluster):
 def test_a_restart_names_the_lost_host(make_cluster, node):
     nodes = launch(make_cluster, 1)
     host = nodes.job.status(node)["host"]
-    lose(nodes, node)
+    nodes.launchers[node].kill()
+    nodes.job.kill(node)
     assert nodes.status_of(3) == 0
     nodes.await_words(f"since it has lost node {node - 1} ({host})\n")
