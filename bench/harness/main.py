@@ -50,7 +50,7 @@ class Run:
 
         setup = {key: getattr(options, key) for key in (
             "nodes", "ranks", "systems", "cases", "rounds", "passes", "os_process_each",
-            "reads_per_s", "loss", "election_timeout")}
+            "reads_per_s", "loss", "election_timeout", "arp_wait")}
         self._team.require_same(zlib.crc32(repr((setup, options.machines)).encode()),
                                 "the machines were given different options")
         disk = output_of(["findmnt", "-no", "FSTYPE", "--target", options.dir]).split()[-1]

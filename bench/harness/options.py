@@ -29,6 +29,7 @@ class Options:
     reads_per_s: int
     loss: float
     election_timeout: int | None
+    arp_wait: int
     dir: Path
     json: Path | None
     bin: Path
@@ -106,6 +107,8 @@ def make_parser() -> argparse.ArgumentParser:
         help="of all packets, once a system has started; needs root [0]")
     add("--election-timeout", type=number(100, 20000), metavar="MS",
         help="the same for all [each one's default; with losses 500 for the peers]")
+    add("--arp-wait", type=number(0, 20000), default=1100, metavar="MS",
+        help="pset's, on loopback too [%(default)s, as on a real network]")
     add("--dir", type=Path, default="/dev/shm", help="where the disks go [%(default)s]")
     add("--json", type=Path, metavar="FILE", help="write the figures and every sample there")
     add("--bin", type=Path, default=Path(__file__).resolve().parents[2] / "build/bin",

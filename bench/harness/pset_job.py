@@ -57,6 +57,7 @@ class PsetJob(Daemons):
             timeout = self.options.election_timeout
             flags = ["--election-timeout", f"{timeout}ms",
                      "--node-timeout", f"{max(1000, (5 * timeout + 1) // 2)}ms"] if timeout else []
+            flags += ["--arp-wait", f"{self.options.arp_wait}ms"]
             output_of(self._command("init", "--layout", self._write_layout(), *flags))
         self.team.greatest()
 

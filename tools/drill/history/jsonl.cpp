@@ -40,7 +40,7 @@ PSET_NAMES(PlannedSet, "", "name", "kind", "parents");
 PSET_NAMES(Expectations, "", "max_versions", "max_rounds", "agreed_within", "max_elections",
            "max_refusals", "evict_only_killed", "may_evict_nodes", "min_elections");
 PSET_NAMES(ClusterSpec, "", "nodes", "spare_nodes", "processes_per_node", "nodes_per_rack",
-           "node_timeout", "process_timeout", "checks");
+           "node_timeout", "process_timeout", "checks", "arp_wait");
 PSET_NAMES(ProposedEdit, "", "kind", "set", "version", "rank", "outgoing", "incoming");
 PSET_NAMES(Job, "job", "name", "seed", "cluster", "all_nodes", "sets", "groups", "expect", "skew",
            "launched", "daemons_up", "start", "end", "nodes_run", "hosts_run", "ready", "machines",

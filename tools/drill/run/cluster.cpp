@@ -4,7 +4,6 @@
 
 #include "agreement/entry.hpp"
 #include "base/address.hpp"
-#include "base/arp.hpp"
 #include "disk/controls.hpp"
 #include "rig/child.hpp"
 #include "rig/deafen.hpp"
@@ -142,15 +141,12 @@ void Cluster::start_hosts(const std::vector<uint32_t>& nodes, pset_role role) {
 void Cluster::init_job() const {
   const auto milliseconds = [](Nanos time) { return fmt::format("{}ms", time.count() / 1000000); };
   const ClusterSpec& cluster = plan_.scenario.cluster;
-  Command command{
+  const Command command{
       {program_folder() / "pset", "init", "--dir", folders_.node(0), "--layout",
        folders_.disks / "layout.toml", "--node-timeout", milliseconds(cluster.node_timeout),
-       "--process-timeout", milliseconds(cluster.process_timeout)},
+       "--process-timeout", milliseconds(cluster.process_timeout), "--arp-wait",
+       milliseconds(cluster.arp_wait)},
       folders_.logs() / "init.log"};
-  // Cables bring ARP to loopback addresses.
-  if (std::ranges::any_of(plan_.scenario.events,
-                          [](const auto& event) { return event.carrier_lost; }))
-    command.arguments.push_back("--arp-wait=" + milliseconds(kArpRetry));
   run_to_end(command);
 }
 

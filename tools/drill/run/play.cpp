@@ -51,7 +51,7 @@ Nanos time_to_notice(const Scenario& scenario) {
   if (std::ranges::any_of(scenario.events, may_wait_for_processes)) {
     timeout = std::max(timeout, scenario.cluster.process_timeout);
   }
-  return std::min(timeout + kNoticeMargin, kSettleLimit);
+  return std::min(timeout + scenario.cluster.arp_wait + kNoticeMargin, kSettleLimit);
 }
 
 // Late events get the time that the promises allow them, and no more.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agreement/entry.hpp"
+#include "base/arp.hpp"
 #include "base/files.hpp"
 #include "directory/layout.hpp"
 
@@ -14,7 +15,7 @@ constexpr uint32_t kMostProcessesPerNode = 1024;
 
 ClusterSpec parse_cluster(const Section& section) {
   section.allow({"nodes", "spare_nodes", "processes_per_node", "nodes_per_rack", "node_timeout_s",
-                 "process_timeout_s", "checks"},
+                 "process_timeout_s", "arp_wait_s", "checks"},
                 "[cluster]");
   section.require({"nodes"});
   const Settings defaults;
@@ -28,6 +29,8 @@ ClusterSpec parse_cluster(const Section& section) {
       section.seconds("node_timeout_s", 0.2, 86400).value_or(defaults.node_timeout);
   cluster.process_timeout =
       section.seconds("process_timeout_s", 0.1, 86400).value_or(defaults.process_timeout);
+  // A job on loopback would choose none, but the drill stands for a job on a real network.
+  cluster.arp_wait = section.seconds("arp_wait_s", 0, 86400).value_or(kArpRetry);
   cluster.checks = section.flag("checks").value_or(false);
   return cluster;
 }

@@ -62,12 +62,13 @@ struct ClusterSpec {
   Nanos node_timeout{};
   Nanos process_timeout{};
   bool checks = false;  // processes learn of a fault from pset_check, not from pset_wait
+  Nanos arp_wait{};
 
   [[nodiscard]] uint32_t first_nodes() const { return nodes + spare_nodes; }
   [[nodiscard]] uint32_t working_processes() const { return nodes * processes_per_node; }
   [[nodiscard]] uint32_t rack_of(uint32_t node) const { return node / nodes_per_rack; }
   PSET_FIELDS(nodes, spare_nodes, processes_per_node, nodes_per_rack, node_timeout, process_timeout,
-              checks)
+              checks, arp_wait)
 };
 
 // One set. A table with `copies` gives one of these for each copy.
