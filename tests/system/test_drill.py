@@ -23,6 +23,7 @@ spare_nodes = 4
 processes_per_node = 2
 nodes_per_rack = 2
 process_timeout_s = 1
+arp_wait_s = 0
 
 [[set]]
 name = "ocean"
@@ -117,6 +118,14 @@ def test_a_run_waits_for_the_repair_after_a_late_reboot(drill):
     drill.scenario.write_text(drill.scenario.read_text().replace("process_timeout_s = 1", timeouts))
     subprocess.run(command, check=True, timeout=180)
     assert all("rebuilt_ms" in each for each in drill.report["events"])
+
+
+def test_a_scenario_has_a_real_networks_arp_wait_unless_it_names_another(drill):
+    command = drill.command(0.2)
+    drill.scenario.write_text(drill.scenario.read_text().replace("arp_wait_s = 0", ""))
+    subprocess.run(command, check=True, timeout=180)
+    job, = drill.records("job")
+    assert job["cluster"]["arp_wait"] == 1_100_000_000
 
 
 def test_the_load_uses_up_no_spares(drill):

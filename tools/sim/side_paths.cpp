@@ -14,6 +14,11 @@ bool SidePaths::has_link_local() const {
   return every == 0 || self_ % every != every - 1;
 }
 
+bool SidePaths::shares_link(Machine peer) const {
+  const uint32_t per_link = cluster_.shape().nodes_per_link;
+  return per_link != 0 && self_ / per_link == peer / per_link;
+}
+
 Timeline::Action SidePaths::telling(Machine peer, SideNews news) {
   Daemon& daemon = cluster_.daemon(self_);
   return [&daemon, peer, news, asker = daemon.incarnation()] {
@@ -46,11 +51,9 @@ Duration SidePaths::resolve(Machine peer) {
 
 // A check is played as one round trip to the peer's daemon, which must find its port honest.
 void SidePaths::check(Machine peer) {
-  const Shape& shape = cluster_.shape();
-  const uint32_t per_link = shape.nodes_per_link;
   Daemon& other = cluster_.daemon(peer);
-  if (shape.has_arp) {
-    if (per_link == 0 || self_ / per_link != peer / per_link) return;
+  if (cluster_.shape().has_arp) {
+    if (!shares_link(peer)) return;
     if (!has_link_local()) return telling(peer, SideNews::kNoAddress)();
     if (!other.side_paths().has_link_local() || !other.answers_knocks()) return;
   }
@@ -62,8 +65,10 @@ void SidePaths::check(Machine peer) {
   cluster_.timeline().after(*there, other.side_paths().telling(self_, SideNews::kVouched));
 }
 
+// Where there is no path a probe just vanishes, so that only the lack of a proof can tell.
 void SidePaths::probe(Machine peer) {
-  if (!cluster_.shape().has_arp) return;
+  if (!cluster_.shape().has_arp || !shares_link(peer)) return;
+  if (!has_link_local() || !cluster_.daemon(peer).side_paths().has_link_local()) return;
   const bool leaves = is_resolved(peer);
   cluster_.timeline().trace(cluster_.daemon(self_).name(), "{} n{} aside",
                             leaves ? "probes" : "can't probe", peer);

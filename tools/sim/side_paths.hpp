@@ -21,6 +21,7 @@ class SidePaths {
 
  private:
   [[nodiscard]] bool has_link_local() const;
+  [[nodiscard]] bool shares_link(Machine peer) const;
   [[nodiscard]] bool is_resolved(Machine peer) const;
   // How long a packet to the peer waits for its address. A lost request is repeated late.
   [[nodiscard]] Duration resolve(Machine peer);

@@ -23,8 +23,13 @@ class EvidenceTest : public testing::Test {
       silence_.heard({.alive = answering, .standing = answering});
       silence_.backed(now_, now_);
       witnesses.for_each([&](NodeId witness) {
-        const Sample sample{Term(1), now_.time_since_epoch(), now_ - kStart};
-        evidence_.add(now_, {.witness = witness, .node = kSilent, .sample = sample});
+        const Duration watched = now_ - began_.try_emplace(witness, watches_begin_).first->second;
+        const Sample sample{Term(1), now_.time_since_epoch(), watched, direct_.test(witness),
+                            close_};
+        evidence_.add(now_, {.witness = witness,
+                             .node = kSilent,
+                             .sample = sample,
+                             .hidden = hidden_.test(witness)});
       });
       if (evidence_.weigh(now_, all_).dead.test(kSilent) || silence_.broken().test(kSilent))
         return true;
@@ -38,6 +43,11 @@ class EvidenceTest : public testing::Test {
   Bitmap all_ = seats({0, 1, 2, 3, 4});
   Bitmap others_ = seats({0, 1, 2, 3});
   Time now_ = kStart;
+  Time watches_begin_ = kStart;  // those that have given no word yet
+  std::map<NodeId, Time> began_;
+  Bitmap direct_;  // the witnesses whose words say so
+  Bitmap hidden_;
+  bool close_ = true;
   Settings settings_;
   Patience patience_{settings_};
   Silence silence_{settings_, patience_, now_};
@@ -56,6 +66,57 @@ TEST_F(EvidenceTest, WatchesThatMissedTheKernelsReturnWaitForArpsRetry) {
   kernel_answers(NodeId(3));
   EXPECT_FALSE(is_judged_within(kArpRetry + 400ms, others_, written_to));
   EXPECT_TRUE(is_judged_within(200ms, others_, written_to));
+}
+
+class Waiver : public EvidenceTest {
+ protected:
+  Waiver() {
+    settings_.arp_wait = kArpRetry;
+    direct_ = seats({1, 2});
+  }
+  // Beats until the verdict, which must come within the ARP wait.
+  bool keeps_the_wait() {
+    const bool kept = !is_judged_within(kArpRetry + 400ms, others_, others_);
+    EXPECT_TRUE(is_judged_within(200ms, others_, others_));
+    return kept;
+  }
+};
+
+TEST_F(Waiver, TwoDirectWatchesNeedOnlyTheRideThrough) {
+  EXPECT_FALSE(is_judged_within(400ms, others_, others_));
+  EXPECT_TRUE(is_judged_within(200ms, others_, others_));
+}
+
+TEST_F(Waiver, OneDirectWatchIsTooFew) {
+  direct_ = seats({1});
+  EXPECT_TRUE(keeps_the_wait());
+}
+
+TEST_F(Waiver, ASampleWithFewProbesDoesNotServe) {
+  close_ = false;
+  EXPECT_TRUE(keeps_the_wait());
+}
+
+TEST_F(Waiver, OneAnswerOnASidePathOutweighsAllSilence) {
+  hidden_ = seats({3});
+  EXPECT_TRUE(keeps_the_wait());
+}
+
+// The first watch may be of an earlier flap, whose end only ARP has hidden.
+TEST_F(Waiver, ADirectWatchMustSpanTheRideThroughItself) {
+  ASSERT_FALSE(is_judged_within(700ms, others_, seats({0, 3})));
+  watches_begin_ = now_;
+  EXPECT_FALSE(is_judged_within(400ms, others_, others_));
+  EXPECT_TRUE(is_judged_within(100ms, others_, others_));
+}
+
+TEST_F(Waiver, AnElectionCountsOnlyIfTheLastCoordinatorWasSilentAsideToo) {
+  ASSERT_FALSE(is_judged_within(300ms, others_, {}));
+  evidence_.inherit({kSilent, now_ - 150ms, false});
+  watches_begin_ = now_;
+  EXPECT_FALSE(is_judged_within(400ms, others_, others_));
+  evidence_.inherit({kSilent, watches_begin_ - 150ms, true});
+  EXPECT_TRUE(evidence_.weigh(now_, all_).dead.test(kSilent));
 }
 
 TEST_F(EvidenceTest, NewWatchesNeedOnlyTheRideThroughAfterTheKernelsReturn) {
