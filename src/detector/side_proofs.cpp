@@ -28,7 +28,9 @@ void SideProofs::note(Time now, Address peer, SideNews news) {
     std::erase_if(times, [&](const auto& item) { return now >= item.second + lifetime(); });
     times[peer] = now;
   };
-  if (news == SideNews::kProved) renew(proved_at_);
+  // No check is made during a watch, and a series of flaps can outlast a proof.
+  if (news == SideNews::kProved || (news == SideNews::kAnswered && is_proved(now, peer)))
+    renew(proved_at_);
   if (news == SideNews::kVouched) renew(vouched_at_);
   if (news == SideNews::kLost) proved_at_.erase(peer);
   if (news == SideNews::kNoAddress) lacked_address_at_ = now;

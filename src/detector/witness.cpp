@@ -10,6 +10,8 @@ namespace {
 
 // A fifth of the packets may be lost each way, and all these probes then fail once in 3,500 times.
 constexpr int kProbesInASample = 8;
+// In so many samples' time, four side probes in a row have gone unanswered.
+constexpr int kSamplesOfANewOutage = 3;
 // Linux's least time before TCP's first retry, and a little over its delay of an acknowledgement.
 constexpr Duration kFirstRetry = std::chrono::milliseconds(200);
 constexpr Duration kAcknowledgementDelay = std::chrono::milliseconds(45);
@@ -84,10 +86,24 @@ void Witness::refused(Time now, Address peer) {
 // kernel that is refusing probes answers there too, though its daemon is gone.
 void Witness::side_news(Time now, Address peer, SideNews news) {
   for (auto& [node, watch] : watches_) {
-    if (watch.address != peer || watch.aside != Aside::kSilent) continue;
+    if (watch.address != peer || watch.aside == Aside::kUnasked) continue;
     if (news == SideNews::kLost) watch.aside = Aside::kUnasked;
-    if (news == SideNews::kAnswered && now >= watch.refused_at + sampling())
-      watch.aside = Aside::kAnswered;
+    if (news != SideNews::kAnswered || now < watch.refused_at + sampling()) continue;
+    watch.aside = Aside::kAnswered;
+    watch.answered_at = now;
+  }
+}
+
+// A node that has answered aside, and falls silent there again, is in a new outage. If that is a
+// flap it also puts ARP's retry off, so the silence must count afresh.
+void Witness::begin_again_after_rests(Time now) {
+  for (auto& [node, watch] : watches_) {
+    if (!is_hidden(watch) || now < watch.answered_at + kSamplesOfANewOutage * sampling() ||
+        now < watch.refused_at + settings_.ride_through()) {
+      continue;
+    }
+    ended_.push_back({{}, node, watch.began.time_since_epoch(), {}, true});
+    watch = {watch.address, now, now, watch.named_at, {}, false, watch.alone};
   }
 }
 
@@ -205,6 +221,7 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
   if (now >= beat_at_ + sampling()) taken = std::exchange(sample_, {});
   const auto self = membership_.self();
   if (!self) return forget();
+  begin_again_after_rests(now);
   walls_.flush(now, *self, probes, pings_, testimony);
   for (Testimony& ended : ended_) ended.witness = *self;
   move_onto(testimony, ended_);
@@ -238,8 +255,8 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
 void Witness::send_probe(Time now, Watch& watch, std::vector<Address>& probes) {
   probes.push_back(watch.address);
   // From then on the probes are too few to show every rest between two outages.
-  if (watch.aside == Aside::kSilent && has_outlasted(now, watch)) watch.aside = Aside::kUnasked;
-  if (watch.aside == Aside::kSilent) side_probes_.push_back(watch.address);
+  if (has_outlasted(now, watch)) watch.aside = Aside::kUnasked;
+  if (watch.aside != Aside::kUnasked) side_probes_.push_back(watch.address);
   const bool nudging = wants_nudge(now, watch);
   if (nudging) nudges_.push_back(watch.address);
   watch.retry_due = false;

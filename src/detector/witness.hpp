@@ -91,12 +91,14 @@ class Witness {
     bool accused = false;        // by the last beat
     bool hurried = false;        // a beat has accused the node before the end of the ARP wait
     Aside aside = Aside::kUnasked;
+    Time answered_at{};        // last, on the side path
     bool told_hidden = false;  // by the last word
     Time first_refused_at = kNever;
     Time refused_at = Time::min();
   };
 
   void end(Time now, Address peer);
+  void begin_again_after_rests(Time now);
   // Nothing if the node is this one, or can't be probed.
   [[nodiscard]] std::optional<Address> address_of(NodeId node) const;
   void send_probe(Time now, Watch& watch, std::vector<Address>& probes);

@@ -15,6 +15,8 @@ namespace {
 
 // After so long a path is proved whole again, and a peer that is no longer checked is forgotten.
 constexpr Duration kWholeProofLasts = std::chrono::minutes(10);
+// While a peer's kernel answers, its daemon is asked for no multicasts.
+constexpr Duration kAnswerSparesCalls = std::chrono::milliseconds(25);
 // Enough for a dozen witnesses to lose most of the answers.
 constexpr int kMostMulticastsInASecond = 128;
 
@@ -136,7 +138,10 @@ void SidePaths::take_sign_of_life(Address address, bool by_daemon) {
   const auto known = peers_.find(address);
   if (known == peers_.end() || !port_) return;
   Peer& peer = known->second;
-  if (peer.stage == Stage::kWatched) return on_news_(address, SideNews::kAnswered);
+  if (peer.stage == Stage::kWatched) {
+    peer.heard_at = current_time();
+    return on_news_(address, SideNews::kAnswered);
+  }
   if (peer.stage == Stage::kKnocked && !by_daemon) return succeed(address, peer, Way::kLinkLocal);
   if (peer.stage != Stage::kCalled || !by_daemon) return;
   peer.answered_at = current_time();
@@ -175,7 +180,9 @@ bool SidePaths::ask_aside(Time now, Address address, const Peer& peer) {
   }
   if (peer.way == Way::kNone || !port_) return false;
   const sockaddr_in6 target = port_->locate(peer.address, port_of(address));
-  return routes_.is_resolved(target) && call(address, peer) && prober_.probe(now, address, target);
+  const bool needs_call = now >= peer.heard_at + kAnswerSparesCalls;
+  return routes_.is_resolved(target) && (!needs_call || call(address, peer)) &&
+         prober_.probe(now, address, target);
 }
 
 // ---- Answering ----

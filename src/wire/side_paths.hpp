@@ -56,6 +56,7 @@ class SidePaths {
     int open_checks = 0;  // since the last that succeeded
     Time answered_at{};   // by multicast, in a check
     Time checked_at{};
+    Time heard_at{};  // in answer to a probe
   };
 
   // The way that this node's own route allows. It opens the link-local port if that is needed.

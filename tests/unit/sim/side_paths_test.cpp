@@ -96,6 +96,16 @@ TEST_P(OneLink, TwoFlapsWithinOneRetryOfArpEvictNobody) {
   EXPECT_EQ(job.stage.version("ocean"), 1);
 }
 
+TEST_P(OneLink, QuickFlapsThatKeepPuttingArpsRetryOffEvictNobody) {
+  const Machine node = victim();
+  for (int flap = 0; flap < 5; ++flap) {
+    job.flap(node, 200ms);
+    job.stage.run_for(750ms);
+  }
+  job.stage.run_for(kRest);
+  EXPECT_EQ(job.stage.version("ocean"), 1);
+}
+
 TEST_P(OneLink, ANodeThatOnlyItsSidePathsReachGoesAfterTheArpWait) {
   const Machine node = victim();
   job.stage.population.excuse(node);
