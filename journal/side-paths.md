@@ -56,4 +56,4 @@ After any change of a link, each daemon opened and closed a netlink socket for e
 - Nodes without IPv6 keep the wait, and so do nodes with fewer than two neighbours on their link.
 - A side path mends nothing, so a series of flaps still keeps a node unheard, and the process timeout then applies.
 - A firewall that bars a proved path just before a flap makes a live node look dead on every path. No proof beforehand can exclude that.
-- No real switch, IPoIB or kernel before 5.0 was tried. Without `RTM_GETNEIGH` for one entry a witness sends no side probe, so verdicts keep the wait, though `pset status` does not say so.
+- No real switch, IPoIB or kernel before 5.0 was tried. Without `RTM_GETNEIGH` for one entry no path is proved, so verdicts keep the wait.

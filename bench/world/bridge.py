@@ -1,4 +1,4 @@
-"""A launched MPI job with default settings, whose nodes have namespaces of their own on a bridge."""
+"""A launched MPI job with default settings, whose nodes have their own namespaces on a bridge."""
 
 import argparse
 import contextlib
@@ -167,8 +167,8 @@ class Job(contextlib.ExitStack):
                                for node in self.nodes), "the daemons wait")
         self.ask("init", "--layout", str(self.folder / "layout.toml"), *shlex.split(options.init))
         self.world = self.await_world(0, RigFailed)
-        eventually(lambda: self.ask("status")[0]["spares"] == options.spares * options.slots,
-                   "the spares wait")
+        spares = options.spares * options.slots
+        eventually(lambda: bool(self.ask("status")[0]["spares"] == spares), "the spares wait")
 
     def add_bridge(self, place: int, routed: bool) -> str:
         bridge = f"switch{next(numbers)}"

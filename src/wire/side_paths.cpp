@@ -142,7 +142,11 @@ void SidePaths::take_sign_of_life(Address address, bool by_daemon) {
     peer.heard_at = current_time();
     return on_news_(address, SideNews::kAnswered);
   }
-  if (peer.stage == Stage::kKnocked && !by_daemon) return succeed(address, peer, Way::kLinkLocal);
+  if (peer.stage == Stage::kKnocked && !by_daemon) {
+    // Each probe needs this answer too, which kernels before 5.0 can't give.
+    const bool resolved = routes_.is_resolved(port_->locate(peer.address, port_of(address)));
+    return resolved ? succeed(address, peer, Way::kLinkLocal) : lose(address);
+  }
   if (peer.stage != Stage::kCalled || !by_daemon) return;
   peer.answered_at = current_time();
   knock(peer.answered_at, address, peer);

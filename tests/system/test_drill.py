@@ -297,7 +297,7 @@ def test_a_missed_expectation_exits_with_1_and_keeps_the_logs(drill):
     (event(0.2, "restart", count=1), "needs 1 victims"),
     (event(0.5, "kill_node", count=1, during="agreement"), "no round began"),
     (event(0.2, "publish", set="io.0", count=4), "too few members"),
-    (event(0.2, "kill_node", cuont=1), "scenario.toml:36: cuont: unknown key")])
+    (event(0.2, "kill_node", cuont=1), "scenario.toml:37: cuont: unknown key")])
 def test_what_cannot_be_played_exits_with_2(drill, text, cause):
     done = drill.run(1, text, code=2)
     assert cause in done.stdout + done.stderr

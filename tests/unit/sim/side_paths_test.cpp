@@ -87,6 +87,13 @@ TEST_P(OneLink, AFlapThatEndsAsHeavyLossBeginsEvictsNobody) {
   EXPECT_EQ(job.stage.version("ocean"), 1);
 }
 
+TEST_P(OneLink, WitnessesThatHaveLostTheirNeighbourEntriesKeepTheWait) {
+  for (Daemon& daemon : job.stage.cluster.daemons()) daemon.side_paths().forget_neighbours();
+  job.flap(victim());
+  job.stage.run_for(kRest);
+  EXPECT_EQ(job.stage.version("ocean"), 1);
+}
+
 TEST_P(OneLink, TwoFlapsWithinOneRetryOfArpEvictNobody) {
   const Machine node = victim();
   job.flap(node, 400ms);
