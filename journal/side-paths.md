@@ -39,7 +39,16 @@ In 0.6.0 that case had one ARP retry for each of five witnesses. Those chances a
 
 `bench/world/flaps`, with outages of 0.48 s and one rank on each node:
 
-FLAPS
+| Kind | Evictions |
+| --- | --- |
+| `writer` on one subnet, on two, with each node alone, and without IPv6 | 0 in 20 |
+| `paused`, also on two subnets, with `--no-flooding`, and with no multicasts or broadcasts | 0 in 16 |
+| `writer` and `paused` under 20% loss | 0 in 24 |
+| `silent`, `plain`, `late-port` and `firewall` | 0 in 30 |
+| `subnet` | 0 in 10 |
+| `series` | 3 in 28, all of the coordinator, and not traced. 0.6.0 had 8 in 8 |
+
+All rows but the last are from before a new silence on the side path counted afresh.
 
 ## Lost nodes in turn
 
