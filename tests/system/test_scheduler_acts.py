@@ -16,7 +16,8 @@ BEYOND_PATIENCE_S = 3
 
 @pytest.fixture
 def job(make_cluster):
-    return Job(make_cluster(), [1, 2, 3]).begin()
+    """Its name says which run is meant, so `pset wait` need not win a race with the end."""
+    return Job(make_cluster(), [1, 2, 3], PSET_JOB="tide+0123456789abcdef").begin()
 
 
 def signal_all(processes, number):
@@ -77,7 +78,8 @@ def test_wait_spends_no_patience_on_pauses_in_its_first_search_for_daemons(job):
     assert [waiter.wait(PATIENCE_S) for waiter in waiters] == [7] * len(waiters)
 
 
-def test_a_daemon_that_was_paused_over_the_end_does_not_pass_it_off_as_new(job):
+def test_a_daemon_that_was_paused_over_the_end_does_not_pass_it_off_as_new(make_cluster):
+    job = Job(make_cluster(), [1, 2, 3]).begin()
     job.daemons[1].send_signal(signal.SIGSTOP)
     end_through(job, 2)
     eventually((job.dir(3) / "_pset.ended").exists)

@@ -65,7 +65,9 @@ def test_the_report_counts_lost_work_from_the_checkpoint_or_the_restart(start_wo
     def since(words, fault):
         [event] = [event for event in events if words in event["why"]]
         taken = datetime.fromisoformat(fault["time"]) - datetime.fromisoformat(event["time"])
-        return pytest.approx(1000 * taken.total_seconds(), abs=1)
+        # The time from a fault's first sign until its verdict belongs to the recovery.
+        before = sum(fault["stages_ms"].get(stage, 0) for stage in ("silence", "burst", "queue"))
+        return pytest.approx(max(1000 * taken.total_seconds() - before, 0), abs=1)
 
     _, second, third = faults = report_of(world)["faults"]
     assert [(fault["checkpoint"], fault["lost_ms"]) for fault in faults] == [
