@@ -6,12 +6,29 @@
 #include "client/handles.hpp"
 #include "local/mapping.hpp"
 #include "local/progress_marks.hpp"
+#include "local/rank_report.hpp"
 
 namespace pset {
 namespace {
 
 ProgressMark unread_mark;
 std::atomic<ProgressMark*> own_mark;
+
+// A process with user ids, process ids or a /proc of its own can't open the launcher's memory. It
+// sends its calls to the launcher's socket instead, and this mark then has the last that it sent.
+ProgressMark sent_mark;
+std::atomic<int32_t> sent_position;
+constexpr std::chrono::nanoseconds kRestBetweenReports = std::chrono::milliseconds(100);
+
+bool send_progress() {
+  static const std::optional<sockaddr_un> kLauncher = []() -> std::optional<sockaddr_un> {
+    const char* const setting = std::getenv(launch::kLauncherVariable);
+    const char* const colon = setting != nullptr ? std::strrchr(setting, ':') : nullptr;
+    return colon != nullptr ? std::optional(launch::report_address(colon + 1)) : std::nullopt;
+  }();
+  return kLauncher &&
+         launch::send_report(*kLauncher, {launch::Report::Kind::kProgress, sent_position});
+}
 
 Result<> find_mark() {
   const char* path = std::getenv(kProgressVariable);
@@ -24,7 +41,12 @@ Result<> find_mark() {
   if (position >= std::tuple_size_v<ProgressMarks>)
     return fail(PSET_BAD_ARGUMENT, "no launcher gives PSET_LOCAL_RANK={}", rank);
   const Descriptor file(::open(path, O_RDWR | O_CLOEXEC));
-  if (!file) return fail_errno(fmt::format("open the launcher's memory, {}", path));
+  if (!file) {
+    sent_position = static_cast<int32_t>(position);
+    if (!send_progress()) return fail_errno(fmt::format("open the launcher's memory, {}", path));
+    own_mark = &sent_mark;
+    return {};
+  }
   return Mapping::map(file.get(), sizeof(ProgressMarks), Mapping::Access::kWrite)
       .map([&](Mapping&& mapping) {
         // It is never unmapped: other threads may report while this one exits.
@@ -43,6 +65,10 @@ pset_status pset_progress() {
     if (const pset_status status = guarded(find_mark); status != PSET_OK) return status;
   }
   const std::chrono::nanoseconds now = std::chrono::steady_clock::now().time_since_epoch();
+  if (own_mark == &sent_mark) {
+    if (now.count() - sent_mark.nanoseconds < kRestBetweenReports.count()) return PSET_OK;
+    send_progress();
+  }
   own_mark.load()->nanoseconds.store(now.count(), std::memory_order_relaxed);
   return PSET_OK;
 }

@@ -7,22 +7,14 @@
 
 #include "local/rank_report.hpp"
 
-// The preloaded library of tasks has it.
+// Only the preloaded library of tasks defines this function.
 extern "C" [[gnu::weak, gnu::visibility("default")]] void pset_sees_stops();
 
 namespace pset {
 namespace {
 
-void report_unseen_stops();
-
 std::atomic<pid_t> attached = 0;  // a child after fork has not
 sockaddr_un supervisor;
-
-void report_exit(int status, void* /*argument*/) {
-  if (attached != ::getpid()) return;
-  report_unseen_stops();
-  launch::send_report(supervisor, {launch::Report::Kind::kCallsExit, W_EXITCODE(status & 0xff, 0)});
-}
 
 // Null in a process that has no supervisor. It points at the colon before the socket's name.
 const char* find_socket(const char* setting) {
@@ -38,12 +30,23 @@ void tell_task(launch::Report report, int flags) {
   launch::send_report(launch::report_address(before_socket + 1), report, flags);
 }
 
-// Such a program may have been told to stop. It shows that it has finished by leaving.
+// Without the preloaded library, nothing shows whether a program that catches or blocks SIGTERM
+// has had that signal. Call this on the program's own thread, since ours blocks every signal.
 void report_unseen_stops() {
+  if (pset_sees_stops != nullptr) return;
   struct sigaction action {};
   ::sigaction(SIGTERM, nullptr, &action);
-  if (pset_sees_stops == nullptr && action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN)
-    tell_task({launch::Report::Kind::kToldToStop, SIGTERM}, MSG_DONTWAIT);
+  sigset_t blocked;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  if ((action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) ||
+      sigismember(&blocked, SIGTERM) == 1)
+    tell_task({launch::Report::Kind::kMayMissStop}, MSG_DONTWAIT);
+}
+
+void report_exit(int status, void* /*argument*/) {
+  if (attached != ::getpid()) return;
+  report_unseen_stops();
+  launch::send_report(supervisor, {launch::Report::Kind::kCallsExit, W_EXITCODE(status & 0xff, 0)});
 }
 
 [[gnu::constructor]] void announce() { report_that_it_may_attach(true); }
@@ -55,13 +58,13 @@ void report_that_it_may_attach(bool may) {
 }
 
 void report_attachment(JobId job, ProcessId process) {
-  report_unseen_stops();
   tell_task({launch::Report::Kind::kAttached, static_cast<int32_t>(process.value),
              static_cast<int32_t>(job.value)},
             MSG_DONTWAIT);
 }
 
 void report_exit_to_supervisor() {
+  report_unseen_stops();
   const char* before_socket = find_socket(std::getenv(launch::kLauncherVariable));
   if (before_socket == nullptr || attached.exchange(::getpid()) != 0) return;
   supervisor = launch::report_address(before_socket + 1);

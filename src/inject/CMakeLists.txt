@@ -1,9 +1,11 @@
 add_subdirectory(libpmi)
 
-set(observers common/report.cpp observe/shell_errors.cpp observe/signal_handlers.cpp
-              observe/sigterm.cpp observe/wait_and_exec.cpp)
-add_library(pset-preload MODULE ${observers} observe/mpi_init.cpp observe/process_groups.cpp
-                                mpi_fixes/broken_connections.cpp mpi_fixes/mpich_finalize.cpp)
+set(observers common/report.cpp common/sanitizer.cpp observe/commands.cpp observe/known_programs.cpp
+              observe/shell_errors.cpp observe/signal_handlers.cpp observe/sigterm.cpp
+              observe/wait_and_exec.cpp)
+add_library(pset-preload MODULE ${observers} common/weak_references.cpp observe/mpi_init.cpp
+                                observe/process_groups.cpp mpi_fixes/broken_connections.cpp
+                                mpi_fixes/mpich_finalize.cpp)
 # For tasks, whose MPI may belong to another process manager, and so must be left alone.
 add_library(pset-exits MODULE ${observers} observe/exit.cpp observe/sigterm_reads.cpp)
 foreach(library pset-preload pset-exits)
@@ -11,6 +13,8 @@ foreach(library pset-preload pset-exits)
                         LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
   # It goes into other people's programs, so it brings no runtime along.
   target_compile_options(${library} PRIVATE -fno-sanitize=all -fno-threadsafe-statics -fno-exceptions)
+  # It must load under musl too, so it needs nothing of glibc's loader, and no checked calls.
+  target_compile_options(${library} PRIVATE -ftls-model=initial-exec -Wp,-U_FORTIFY_SOURCE)
   target_link_options(${library} PRIVATE -fno-sanitize=all -Wl,--as-needed)
   target_include_directories(${library} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${library} PRIVATE ${CMAKE_DL_LIBS})

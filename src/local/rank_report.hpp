@@ -1,5 +1,6 @@
 // What a rank's processes tell their launcher or their task's supervisor, one datagram each. All
-// but kCallsExit, kMayAttach and kAttached come from the preloaded library.
+// come from the preloaded library, but for kCallsExit, kMayAttach, kAttached, kMayMissStop and
+// kProgress, which libpset sends.
 #pragma once
 
 #include <sys/socket.h>
@@ -27,6 +28,9 @@ constexpr std::array kWarnings{SIGUSR1, SIGUSR2, SIGXCPU, SIGALRM, SIGURG};
 // last two name sockets, and a task has no WARDEN.
 constexpr const char* kLauncherVariable = "PSET_LAUNCHER";
 
+// Holds a folder that lasts as long as the world, for notes on the programs that have been read.
+constexpr const char* kMarksVariable = "PSET_PROGRAM_MARKS";
+
 struct Report {
   enum class Kind : uint32_t {
     kLinkedToMpi,     // the sender has started, and its own code has MPI calls
@@ -44,7 +48,7 @@ struct Report {
     kStarted,         // only to a task's supervisor; `value` is the sender's parent
     kCallsExit,       // as kExits, but from libpset, and before other exit handlers have run
     kSuspectEnded,    // as kExits, of something that may have been the program
-    kCannotRedirect,  // as kExits, of a command whose redirection has failed
+    kCommandFailed,   // as kExits, of a wrapper's command, which may have a `name`
     kDropsLibrary,    // it starts a command without the preloaded library
     kMayAttach,       // only to a task's supervisor: it has libpset; `value` 0 takes that back
     kAborts,          // the sender is entering MPI_Abort
@@ -53,7 +57,11 @@ struct Report {
     kAttached,        // only to a task's supervisor: `value` is its id, `child` half of the job's
     kKills,           // it is about to send SIGKILL to `child`, which is as kill() takes it
     kToldToStop,      // likewise only to that: the sender has taken the signal `value`
-    kCannotRunFile    // as kExits, of a command with a path for which a shell tries no exec
+    kCannotRunFile,   // as kExits, of a command with a path for which a shell tries no exec
+    kReapedParent,    // the command `child`, whose kReaped follows, had reaped a child of its own
+    kReapsHelper,     // the sender will reap a child unseen, and that is no command
+    kMayMissStop,     // only to a task's supervisor: it takes SIGTERM where we can't see that
+    kProgress         // only to a launcher: a call of pset_progress() for the mark `value`
   };
 
   Kind kind = Kind::kLinkedToMpi;
@@ -63,6 +71,7 @@ struct Report {
   std::chrono::steady_clock::time_point sent;
   // The sender's nearest, in kLinkedToMpi and kLoadsMpi. They may be gone when the report is read.
   std::array<int32_t, 8> ancestors{};
+  std::array<char, 16> name{};  // of a command, as the kernel has it
 };
 
 // It is abstract, so nobody's cleaning of a folder removes it. A colon ends the name.

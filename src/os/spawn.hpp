@@ -33,6 +33,7 @@ struct Exit {
   pid_t pid = 0;
   int status = 0;  // 128 + the signal, if one killed it
   bool killed = false;
+  bool has_reaped = false;  // a child of its own; false if we have not looked
 
   [[nodiscard]] static Exit from(const siginfo_t& info);
   [[nodiscard]] static Exit from_wait(pid_t pid, int wait_status);

@@ -104,21 +104,14 @@ void Ranks::hear_warden() {
   hear_reports();  // a process has sent its last before the warden tells of its end
   const Time now = current_time();
   const auto note_end = [&](const ProcessEnded& ended) {
-    const Exit exit{ended.pid, ended.status, ended.killed};
+    const Exit exit{ended.pid, ended.status, ended.killed, ended.has_reaped};
     const auto first = std::ranges::find(ranks_, exit.pid, &Rank::pid);
     if (first == ranks_.end()) {
-      for (Rank& rank : ranks_) {
-        rank.program.note_reaped(exit, now);
-        // As after `nohup ./misspelt &`. Nothing tells whose orphan it was.
-        if ((exit.status == kNotFound || exit.status == kCannotExecute) && rank.group != 0 &&
-            !rank.program.has_called_init())
-          hear(rank, exit.pid, {Report::Kind::kSuspectEnded, W_EXITCODE(exit.status, 0)}, now);
-      }
-      return;
+      for (Rank& rank : ranks_) rank.program.note_reaped(exit, now);
+      return commands_.note_orphans_exit(exit);
     }
     first->pid = 0;
-    // A static wrapper, or one in Go, runs commands that we never hear of.
-    if (ended.has_reaped && !first->program.history().first_tells) lacks_library_ = true;
+    commands_.note_first_exit(exit);
     first->program.note_first_end(exit, now);
     first->program.note_reaped(exit, now);
     first->program.look(now, [this] { hear_reports(); });
@@ -140,15 +133,25 @@ void Ranks::hear_reports() {
   for (auto& [sender, report, pidfd] : reports_.take()) {
     if (report.position >= started_) continue;
     const Time sent = time_of(report, earliest, current_time());
-    hear(ranks_[report.position], sender, report, sent, std::move(pidfd));
+    if (report.kind == Report::Kind::kProgress) {
+      note_progress(report.value, sent);
+    } else {
+      hear(ranks_[report.position], sender, report, sent, std::move(pidfd));
+    }
   }
+}
+
+// It comes from a rank that can't map the marks itself.
+void Ranks::note_progress(size_t mark, Time sent) const {
+  if (plan_.marks != nullptr && mark < plan_.marks->size())
+    (*plan_.marks)[mark].nanoseconds = std::chrono::nanoseconds(sent.time_since_epoch()).count();
 }
 
 void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent, Descriptor pidfd) {
   const bool introduces = report.kind <= Report::Kind::kCallsInit;
-  const bool adds =
-      report.kind == Report::Kind::kLoadsMpi || report.kind == Report::Kind::kSuspectEnded ||
-      report.kind == Report::Kind::kCannotRedirect || report.kind == Report::Kind::kCannotRunFile;
+  const bool adds = report.kind == Report::Kind::kLoadsMpi ||
+                    report.kind == Report::Kind::kSuspectEnded ||
+                    report.kind == Report::Kind::kCannotRunFile;
   if ((introduces || adds) && killing_ && !rank.is_spared) return;
   if (introduces && !plan_.warn_wrapper && !rank.program.runs() &&
       !rank.program.has_called_init()) {
@@ -158,7 +161,7 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent, Desc
   }
   if (introduces || adds) rank.is_over = false;
   if (introduces || report.kind == Report::Kind::kLoadsMpi) has_seen_program_ = true;
-  if (report.kind == Report::Kind::kDropsLibrary) lacks_library_ = true;
+  commands_.hear(sender, report);
   if (report.kind == Report::Kind::kAborts) rank.aborted = sent;
   rank.program.hear(sender, report, sent, std::move(pidfd));
   if (report.kind <= Report::Kind::kExecs) rank.warnings.hear(sender, report);

@@ -10,6 +10,7 @@
 #include "launch/stdio/output.hpp"
 #include "proctrack/linger.hpp"
 #include "proctrack/reaper.hpp"
+#include "wrapper/command_evidence.hpp"
 #include "wrapper/rank_history.hpp"
 #include "wrapper/report_socket.hpp"
 #include "wrapper/warning_delivery.hpp"
@@ -81,7 +82,7 @@ class Ranks {
   // True once nothing is left but what has detached. That is killed with this object, or spared.
   [[nodiscard]] bool clear();
   // Why the ranks may have failed unseen; empty if they can't have. Only a restart undoes that.
-  [[nodiscard]] std::string_view doubt() const { return dismissed_ ? "" : doubt_; }
+  [[nodiscard]] std::string_view doubt() const { return dismissed_ ? std::string_view() : doubt_; }
   void spare_detached();
   // It kills all that is left, and exits.
   void dismiss_warden();
@@ -108,6 +109,7 @@ class Ranks {
 
   void hear_warden();
   void hear_reports();
+  void note_progress(size_t mark, Time sent) const;
   void hear(Rank& rank, pid_t sender, const Report& report, Time sent, Descriptor pidfd = {});
   [[nodiscard]] std::optional<Verdict> verdict_on(size_t position);
   void owe_to_starting(int signal);
@@ -122,6 +124,7 @@ class Ranks {
   [[nodiscard]] Processes all_below() const;
   [[nodiscard]] Processes attached(Processes processes) const;
   [[nodiscard]] bool is_without_mpi() const;
+  [[nodiscard]] bool needs_evidence() const;
   [[nodiscard]] Processes awaited(Processes processes) const;
   [[nodiscard]] Duration time_for_a_program_to_show() const;
   [[nodiscard]] bool awaits_last_words(const std::vector<Ended>& failures);
@@ -147,8 +150,8 @@ class Ranks {
   bool has_advised_ = false;   // to give --trust-wrapper
   bool has_withheld_ = false;  // a warning, and said so
   bool has_seen_program_ = false;
-  bool lacks_library_ = false;  // some script has run without the preloaded one
-  std::string_view doubt_;
+  CommandEvidence commands_;
+  std::string doubt_;
   std::string last_error_;  // with which a rank could not start
   std::optional<std::string> trouble_;
   std::set<pid_t> strays_;     // the sessions in which a lost warden may have left something

@@ -13,9 +13,6 @@ constexpr Duration kTimeToLoad = std::chrono::seconds(1);
 constexpr std::string_view kMayBeTolerated =
     "a command behind a wrapper was missing, or ended before MPI_Init, and counts as its rank's "
     "program; if the wrapper is to judge that, give --trust-wrapper";
-constexpr std::string_view kUnseenCommand =
-    "no rank called MPI_Init, and nothing shows what ran without LD_PRELOAD or behind a static "
-    "wrapper; if the wrapper passes on its status, give --trust-wrapper";
 constexpr std::string_view kNeverStarted =
     "no rank started the program that --wrapped names; if the wrapper is to judge that, give "
     "--trust-wrapper";
@@ -79,8 +76,8 @@ void Ranks::explain(const Verdict& verdict) {
   if (verdict.kind != Ending::Kind::kFinished || killing_ || !doubt_.empty()) return;
   if (verdict.is_blind) {
     doubt_ = kUnseenExit;
-  } else if (lacks_library_ && is_without_mpi() && !plan_.trust_wrapper) {
-    doubt_ = kUnseenCommand;
+  } else if (needs_evidence() && !commands_.gap().empty()) {
+    doubt_ = "no rank called MPI_Init, and " + commands_.gap();
   } else if (plan_.is_wrapped && !plan_.in_place && !has_seen_program_ && is_without_mpi() &&
              !plan_.trust_wrapper) {
     doubt_ = kNeverStarted;
@@ -133,6 +130,11 @@ bool Ranks::is_without_mpi() const {
   return std::ranges::all_of(ranks_, [](const Rank& rank) {
     return rank.program.history().mpi.stage == Stage::kUnknown && !rank.program.has_called_init();
   });
+}
+
+// A spare of the MPI library may never call MPI_Init.
+bool Ranks::needs_evidence() const {
+  return !plan_.trust_wrapper && is_without_mpi() && !(plan_.in_place && has_seen_program_);
 }
 
 // Until an MPI program has shown itself, whatever has detached may be about to start it.

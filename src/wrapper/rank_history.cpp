@@ -11,9 +11,6 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent, Descriptor
   const Exit exit = Exit::from_wait(subject, report.value);
   ProcessRecord* const known = find(subject);
   const bool lives = known != nullptr && !known->end;
-  if ((report.kind == kReaped || report.kind == kReapedUnnamed) &&
-      (sender == history_.first || history_.first == 0))
-    history_.first_tells = true;
   if (report.kind == kLeadsGroup) {  // later leaders tell the warden instead
     note_first(sender);
   } else if (report.kind == kLoadsMpi) {
@@ -46,8 +43,7 @@ void RankProgram::hear(pid_t sender, const Report& report, Time sent, Descriptor
     note_reaped(exit, sent);
   } else if (report.kind == kReapedUnnamed) {
     note_unnamed(sender, report.value, sent);
-  } else if (report.kind == kSuspectEnded ||
-             (report.kind == kCannotRedirect && !has_called_init())) {
+  } else if (report.kind == kSuspectEnded) {
     note_suspect({exit, sent}, Role::kSuspect);
   } else if (report.kind == kCannotRunFile) {
     note_suspect({exit, sent}, Role::kLinked);  // nothing shows that it is no program

@@ -65,8 +65,7 @@ struct RankHistory {
   bool is_cut_short = false;    // the launcher has killed that one
   bool has_static_mpi = false;  // that has started since the last call of MPI_Init
   bool has_unknown_caller = false;
-  bool first_tells = false;  // of the children that it reaps
-  std::set<int> fatal;       // the statuses of all its processes that signals have killed
+  std::set<int> fatal;  // the statuses of all its processes that signals have killed
   MpiProgress mpi;
 };
 

@@ -288,7 +288,7 @@ def test_a_task_in_a_pid_namespace_knows_its_program(job):
 
 @pytest.mark.parametrize("flags, program, status", [
     ([], python("os.abort()"), ABORTED), ([], python("sys.exit(3)"), 3), ([], python(""), 0),
-    (["--trust-wrapper"], python("sys.exit(3)"), 0), ([], [BIN / "pset", "get", "nothing"], 0)],
+    (["--trust-wrapper"], python("sys.exit(3)"), 0), ([], [BIN / "pset", "get", "nothing"], 74)],
     ids=["abort", "exit", "success", "trusted", "command"])
 def test_no_wrapper_hides_a_programs_failure_before_its_attach(job, flags, program, status):
     assert job.run(TWO, *flags, "--", *HIDING, *program).wait(PATIENCE_S) == status

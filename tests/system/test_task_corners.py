@@ -52,25 +52,27 @@ def test_a_missing_step_beside_a_sound_program_needs_trust(job, script, shell, w
     assert done.returncode == status and ("--trust-wrapper" in done.stderr) != bool(flags)
 
 
-@pytest.mark.parametrize("step", ["./no-such", pytest.param("no-such", marks=pytest.mark.xfail(
-    reason="it passes for a monitor's tool", match="assert 0 == 127"))], ids=["path", "name"])
-def test_a_missing_step_counts_while_the_program_runs(job, step):
+@pytest.mark.parametrize("step, status", [("./no-such", 127), ("no-such", 0)], ids=["path", "name"])
+def test_only_a_missing_path_counts_while_the_program_runs(job, step, status):
     script = f'"$@" & until [ -e up ]; do sleep 0.02; done; {step}; >go; wait'
     program = python("me = pset.attach(); mark('up'); until('go'); me.leave()")
-    assert job.run(ONE, "--", "bash", "-c", script, "bash", *program).wait(PATIENCE_S) == 127
+    assert job.run(ONE, "--", "bash", "-c", script, "bash", *program).wait(PATIENCE_S) == status
 
 
-@pytest.mark.xfail(reason="it passes for a tolerated tool", match="assert 0 != 0")
 def test_no_wrapper_hides_a_failure_of_another_language_before_libpset_is_loaded(job):
-    assert job.run(ONE, "--", *HIDING, "perl", "-e", "use NoSuchModule").wait(PATIENCE_S) != 0
+    assert job.run(ONE, "--", *HIDING, "perl", "-e", "use NoSuchModule").wait(PATIENCE_S) == 74
 
 
-@pytest.mark.parametrize("script", ['"$@" >no/log; :', '{ "$@"; } >no/log; :', pytest.param(
-    '"$@"; "$1" -c "import no_such_module"; :',
-    marks=pytest.mark.xfail(reason="it passes for a tolerated tool", match="assert 0 == 1"))],
-    ids=["redirection", "group", "second-import"])
+@pytest.mark.parametrize("script", ['"$@" >no/log; :', '{ "$@"; } >no/log; :', 'cd no && "$@"; :'],
+                         ids=["redirection", "group", "cd"])
 def test_bash_hides_no_failed_start_of_a_tasks_program(job, script):
-    assert job.run(ONE, "--", "bash", "-c", script, "bash", *python("")).wait(PATIENCE_S) == 1
+    assert job.run(ONE, "--", "bash", "-c", script, "bash", *python("")).wait(PATIENCE_S) == 74
+
+
+@pytest.mark.parametrize("start, status", [("", 0), ("set -e; ", 1)], ids=["ignored", "passed-on"])
+def test_a_step_that_fails_after_the_program_is_the_scripts_to_judge(job, start, status):
+    script = start + '"$@"; "$1" -c "import no_such_module"; :'
+    assert job.run(ONE, "--", "bash", "-c", script, "bash", *python("")).wait(PATIENCE_S) == status
 
 
 def run_to_its_end(job, *words):
@@ -106,10 +108,9 @@ UNLOADED = "os.environ.pop('LD_PRELOAD', 0) and os.execv(sys.executable, sys.ori
 
 @pytest.mark.parametrize("first, last", [
     (SIGNALFD, "os.read(file, 1024)"), (SIGNALFD, "select.select([file], [], [])"),
-    (f"{UNLOADED}; signal.signal(15, lambda *_: mark('stop'))", "until('stop')"),
     ("signal.signal(15, lambda *_: mark('stop'))", "until('stop')"),
     ("signal.pthread_sigmask(signal.SIG_BLOCK, [15])", "signal.sigwait([15])")],
-    ids=["signalfd", "polled", "static", "handler", "sigwait"])
+    ids=["signalfd", "polled", "handler", "sigwait"])
 def test_a_program_that_alone_was_told_to_stop_has_not_finished(job, first, last):
     job.up(ONE)
     task = job.task("PSET_RANK=0", f"{first}; me = pset.attach(); me.rebuild('world')\n"
@@ -118,6 +119,33 @@ def test_a_program_that_alone_was_told_to_stop_has_not_finished(job, first, last
     os.kill(pid_in(job, "pid"), signal.SIGTERM)
     task.wait(PATIENCE_S)
     assert job.status_by_exits() == 143
+
+
+CATCHES = "signal.signal(15, lambda *_: mark('stop'))"
+BLOCKS = "signal.pthread_sigmask(signal.SIG_BLOCK, [15])"
+
+
+@pytest.mark.parametrize("first, last", [(CATCHES, "until('stop')"),
+                                         (BLOCKS, "signal.sigwait([15])")],
+                         ids=["handler", "sigwait"])
+def test_a_static_program_that_alone_was_told_to_stop_has_not_finished(job, first, last):
+    job.up(ONE)
+    program = python(f"{UNLOADED}; {first}; me = pset.attach(); me.rebuild('world')\n"
+                     f"pathlib.Path('pid').write_text(str(os.getpid())); mark('up'); {last}")
+    task = job.start("task", "--", *program, before=["env", "PSET_RANK=0"], stderr=subprocess.PIPE)
+    job.until("up")
+    os.kill(pid_in(job, "pid"), signal.SIGTERM)
+    assert "have it call pset_leave" in task.communicate(timeout=PATIENCE_S)[1]
+    assert (task.returncode, job.status_by_exits()) == (74, 74)
+
+
+@pytest.mark.parametrize("flags, first, last", [
+    ([], "pass", "pass"), ([], CATCHES, "me.leave()"), ([], CATCHES, "me.end(0)"),
+    (["--trust-wrapper"], CATCHES, "pass")], ids=["no-handler", "leave", "end", "trusted"])
+def test_a_static_program_can_show_that_it_has_finished(job, flags, first, last):
+    program = python(f"{UNLOADED}; {first}; me = pset.attach(); me.rebuild('world'); {last}")
+    done = run_to_its_end(job, *flags, "--", *program)
+    assert done.returncode == 0 and "pset_leave" not in done.stderr, done.stderr
 
 
 @pytest.mark.parametrize("ranks, wrapper", [(1, [*HIDING, "timeout", "1h"]), (20, HIDING)],
@@ -233,10 +261,6 @@ def test_no_end_by_exits_comes_while_a_task_has_yet_to_attach(job):
     assert "waiting" in ender.stderr.readline()
     job.mark("go")
     assert (ender.wait(PATIENCE_S), job.status()) == (0, 0)
-
-
-def test_a_task_without_libpset_may_test_what_is_false(job):
-    assert job.run(TWO, "--", "sh", "-c", "if /bin/false; then :; fi").wait(PATIENCE_S) == 0
 
 
 def test_a_programs_own_sigterm_is_no_stop(job):

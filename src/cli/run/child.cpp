@@ -83,8 +83,9 @@ std::vector<Exit> Children::reap() {
   std::vector<Exit> exits;
   siginfo_t info{};
   while (waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0) {
-    const Exit exit = Exit::from(std::exchange(info, {}));
+    Exit exit = Exit::from(std::exchange(info, {}));
     const pid_t pid = exit.pid;
+    exit.has_reaped = launch::state_of(pid).has_reaped;
     if (running_.erase(pid) != 0) {
       // Until it is reaped, its id can't name anybody else's process group.
       if (keep_leftovers_.erase(pid) == 0) kill(-pid, SIGKILL);

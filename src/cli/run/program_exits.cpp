@@ -49,15 +49,21 @@ void ProgramExits::prepare(size_t task, launch::Variables& variables) const {
 bool ProgramExits::collect(const std::vector<launch::Exit>& orphans) {
   const auto reports = reports_.take();
   for (const auto& [sender, report, pidfd] : reports) hear(sender, report);
-  for (const launch::Exit& exit : orphans) processes_[exit.pid].reaped = exit;
+  for (const launch::Exit& exit : orphans) {
+    Process& orphan = processes_[exit.pid];
+    orphan.reaped = exit;
+    if (orphan.task) commands_[*orphan.task].note_orphans_exit(exit);
+  }
   settle_candidates();
   return !reports.empty() || !orphans.empty();
 }
 
 void ProgramExits::hear(pid_t sender, const launch::Report& report) {
   using enum launch::Report::Kind;
+  commands_[report.position].hear(sender, report);
   if (report.kind == kStarted) {
-    processes_[sender] = {report.value, ++starts_, true};
+    processes_[sender] = {
+        .parent = report.value, .order = ++starts_, .tells_exit = true, .task = report.position};
   } else if (report.kind == kMayAttach && report.value == 0) {
     loads_[report.position] -= static_cast<int64_t>(candidates_.erase(sender));
   } else if (report.kind == kMayAttach) {
@@ -83,6 +89,8 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     note_unnamed(sender, report.value);
   } else if (report.kind == kToldToStop) {
     processes_[sender].stopped_by = report.value;
+  } else if (report.kind == kMayMissStop) {
+    processes_[sender].may_miss_stop = true;
   } else if (report.kind == kLibraryHandler || (report.kind == kSharedHandler && !warn_wrapper_)) {
     processes_[sender].fatal_warnings.insert(report.value);
     processes_[sender].has_shared_handler = report.kind == kSharedHandler;
@@ -95,20 +103,19 @@ void ProgramExits::hear(pid_t sender, const launch::Report& report) {
     claims_.push_back({report.position,
                        report.child,
                        {.pid = sender, .process = id, .session = std::max(getsid(sender), 0)}});
-  } else if (report.kind == kSuspectEnded || report.kind == kCannotRedirect) {
-    note_failed_command(sender, report);
+  } else if (report.kind == kSuspectEnded) {
+    note_missing_command(sender, report);
   } else if (report.kind == kCannotRunFile) {
-    note_failed_command(sender, report);
+    note_missing_command(sender, report);
     if (!has_running_candidate(report.position))
       missing_files_.try_emplace(report.position, launch::Exit::from_wait(0, report.value));
   }
 }
 
-void ProgramExits::note_failed_command(pid_t sender, const launch::Report& report) {
+void ProgramExits::note_missing_command(pid_t sender, const launch::Report& report) {
   const size_t task = report.position;
   const launch::Exit exit = launch::Exit::from_wait(0, report.value);
-  failed_commands_.try_emplace(task, exit);
-  if (loads_[task] == 0 || (exit.status != 126 && exit.status != 127)) return;
+  if (loads_[task] == 0) return;
   bool& is_monitor = processes_[sender].is_monitor;
   is_monitor = is_monitor || has_running_candidate(task);
   if (!is_monitor) missing_commands_.try_emplace(task, exit);
@@ -136,11 +143,26 @@ std::optional<launch::Exit> ProgramExits::missing_step_in(size_t task) const {
   return std::nullopt;
 }
 
-int ProgramExits::stop_of(const supervision::Program& program) const {
+std::string ProgramExits::gap_in(size_t task) const {
+  const bool has_loaded = loads_.contains(task) && loads_.at(task) > 0;
+  return has_loaded || !commands_.contains(task) ? "" : commands_.at(task).gap();
+}
+
+const ProgramExits::Process* ProgramExits::told_of(const supervision::Program& program) const {
   if (const auto found = matches_.find(program.process); found != matches_.end())
-    return found->second.gone.stopped_by;
+    return &found->second.gone;
   const auto told = processes_.find(program.pid);
-  return told == processes_.end() ? 0 : told->second.stopped_by;
+  return told == processes_.end() ? nullptr : &told->second;
+}
+
+int ProgramExits::stop_of(const supervision::Program& program) const {
+  const Process* const told = told_of(program);
+  return told == nullptr ? 0 : told->stopped_by;
+}
+
+bool ProgramExits::may_have_missed_stop(const supervision::Program& program) const {
+  const Process* const told = told_of(program);
+  return told != nullptr && told->may_miss_stop;
 }
 
 bool ProgramExits::only_tidies_up(pid_t pid, int warning) const {
@@ -168,10 +190,8 @@ void ProgramExits::settle_candidates() {
 }
 
 std::optional<launch::Exit> ProgramExits::first_failure_in(size_t task) const {
-  const auto& failures =
-      loads_.contains(task) && loads_.at(task) > 0 ? failures_ : failed_commands_;
-  const auto found = failures.find(task);
-  return found == failures.end() ? std::nullopt : std::optional(found->second);
+  const auto found = failures_.find(task);
+  return found == failures_.end() ? std::nullopt : std::optional(found->second);
 }
 
 bool ProgramExits::has_any_vanished_in(size_t task) const {

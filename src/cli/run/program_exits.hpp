@@ -11,6 +11,7 @@
 
 #include "local/supervision.hpp"
 #include "os/spawn.hpp"
+#include "wrapper/command_evidence.hpp"
 #include "wrapper/report_socket.hpp"
 
 namespace pset::cli {
@@ -33,16 +34,23 @@ class ProgramExits {
   // It has gone, and nothing shows how. Ask only once its parent
   // has gone too, since that may yet tell.
   [[nodiscard]] bool has_vanished(const supervision::Program& program) const;
-  // The first failure among the task's processes that have had libpset, attached or not. If none
-  // has had it, a shell's command that could not start counts, and so does its Python's failure.
+  // The first failure among the task's processes that have had libpset, attached or not.
   [[nodiscard]] std::optional<launch::Exit> first_failure_in(size_t task) const;
   // As has_vanished(), for any of those.
   [[nodiscard]] bool has_any_vanished_in(size_t task) const;
+  // Takes the exit of a task's first process. Call collect() first.
+  void note_first_exit(size_t task, const launch::Exit& exit) {
+    commands_[task].note_first_exit(exit);
+  }
+  // As CommandEvidence::gap(), but empty if a process of the task has loaded libpset.
+  [[nodiscard]] std::string gap_in(size_t task) const;
   // What a wrapper could not start: a file that it named by its path, or any command after those
   // had exited, unless an attachment has followed.
   [[nodiscard]] std::optional<launch::Exit> missing_step_in(size_t task) const;
   // The signal by which it alone was told to stop, or 0.
   [[nodiscard]] int stop_of(const supervision::Program& program) const;
+  // It may have been told so unseen, since it takes SIGTERM and lacks the preloaded library.
+  [[nodiscard]] bool may_have_missed_stop(const supervision::Program& program) const;
   // Its handler for that warning would only tidy up and die, as a shell's trap on EXIT does.
   [[nodiscard]] bool only_tidies_up(pid_t pid, int warning) const;
   // As by sigwait(), during which /proc does not show the signal as blocked.
@@ -74,7 +82,9 @@ class ProgramExits {
     bool has_called_exit = false;          // with 0, as libpset says
     std::optional<launch::Exit> foretold;  // by itself
     std::optional<launch::Exit> reaped;
+    std::optional<size_t> task;
     int stopped_by = 0;
+    bool may_miss_stop = false;
     std::set<int> fatal_warnings;
     std::set<int> awaited_warnings;
     bool has_shared_handler = false;
@@ -87,7 +97,9 @@ class ProgramExits {
   };
 
   void hear(pid_t sender, const launch::Report& report);
-  void note_failed_command(pid_t sender, const launch::Report& report);
+  // Null if nothing has been told of it.
+  [[nodiscard]] const Process* told_of(const supervision::Program& program) const;
+  void note_missing_command(pid_t sender, const launch::Report& report);
   // Whether a process with libpset may have started the sender, as a probe of its own.
   [[nodiscard]] bool may_be_a_programs(const launch::Report& report) const;
   [[nodiscard]] bool has_running_candidate(size_t task) const;
@@ -102,8 +114,8 @@ class ProgramExits {
   std::map<pid_t, size_t> candidates_;       // have libpset, and no known exit; with their tasks
   std::map<size_t, launch::Exit> failures_;  // of those, by task
   std::map<size_t, int64_t> loads_;          // of libpset, by task
-  std::map<size_t, launch::Exit> failed_commands_;   // the first of each task
-  std::map<size_t, launch::Exit> missing_files_;     // likewise
+  std::map<size_t, launch::CommandEvidence> commands_;
+  std::map<size_t, launch::Exit> missing_files_;     // the first of each task
   std::map<size_t, launch::Exit> missing_commands_;  // likewise, since its last attachment
   std::vector<Claim> claims_;
   uint64_t starts_ = 0;

@@ -11,7 +11,6 @@
 #include "directory/job_status.hpp"
 #include "os/procfs.hpp"
 #include "wire/stream.hpp"
-#include "wrapper/rank_outcome.hpp"
 #include "wrapper/warning_delivery.hpp"
 
 namespace pset::cli {
@@ -26,12 +25,6 @@ constexpr Duration kLookInterval = std::chrono::milliseconds(100);
 constexpr Duration kTimeToAnswer = std::chrono::seconds(5);
 // Most programs exit within this of the end, and are not worth a line.
 constexpr Duration kQuietWait = std::chrono::seconds(5);
-
-std::string name_of(const Rank& rank) { return fmt::format("rank {}", rank.label.rank); }
-
-bool speaks_for(const Rank& rank, const Program& program) {
-  return program.standing >= Standing::kMember || &program == &rank.programs.back();
-}
 
 // We adopt orphans, so all that a task starts stays below us.
 bool is_below_us(pid_t pid) {
@@ -62,6 +55,8 @@ bool is_our_child(pid_t pid) {
 }
 
 }  // namespace
+
+std::string Tasks::name_of(const Rank& rank) { return fmt::format("rank {}", rank.label.rank); }
 
 Tasks::~Tasks() {
   const auto leftovers = find_leftovers();
@@ -95,6 +90,8 @@ pid_t Tasks::start(size_t number, Launch launch, const std::filesystem::path& pi
 void Tasks::note(const Exit& exit) {
   for (Task& task : tasks_) {
     if (task.phase != Phase::kRunning || task.rank().session != exit.pid) continue;
+    exits_.collect({});
+    exits_.note_first_exit(task.number, exit);
     task.exit = exit;
     task.phase = Phase::kAsking;
     task.link.ask();
@@ -124,22 +121,13 @@ std::vector<RankExit> Tasks::serve() {
     await_programs(task, left);
     // The program's parent may be among the leftovers, and reap it late.
     if (task.phase == Phase::kLingering && task.exit.status == 0) adopt_failure(task);
-    if (task.phase == Phase::kLingering && left.empty() && !options_.trust_wrapper)
+    if (task.phase == Phase::kLingering && left.empty() && !options_.trust_wrapper) {
       adopt_vanishing(task);
+      demand_evidence(task);
+    }
     if (task.phase >= Phase::kLingering && !task.is_judged) judge(task);
     if (task.phase == Phase::kLingering) linger(task, left, elapsed);
-    if (task.phase == Phase::kLingering && left.empty()) {
-      task.phase = Phase::kOver;
-      if (sweeper_) sweeper_->remove(task.rank().session);
-      for (const Program& program : task.rank().programs) {
-        if (task.stopped_by == 0 && speaks_for(task.rank(), program))
-          task.stopped_by = exits_.stop_of(program);
-      }
-      over.push_back(exit_of(task));
-      if (over.back().status == 0 && task.stopped_by == 0)
-        task.link.note_finished(over.back().processes);
-      if (options_.is_one_of_many) task.link.log_exit(over.back());
-    }
+    if (task.phase == Phase::kLingering && left.empty()) over.push_back(conclude(task));
     deliver_warnings(task);
     stakes[&task.link] = std::max(stakes[&task.link], stake_of(task));
   }
@@ -229,66 +217,6 @@ void Tasks::await_programs(Task& task, const std::vector<pid_t>& left) const {
   task.phase = Phase::kLingering;
 }
 
-void Tasks::adopt_failure(Task& task) const {
-  const std::optional<Exit> early = exits_.first_failure_in(task.number);
-  if (early && task.rank().programs.empty() && task.exit.status == 0 && !options_.trust_wrapper) {
-    task.exit = *early;
-    progress(
-        fmt::format("{}: its program {} before it had attached; if its wrapper is to judge that, "
-                    "give --trust-wrapper",
-                    name_of(task.rank()), task.exit.describe()));
-    task.is_judged = false;
-  }
-  for (const Program& program : task.rank().programs) {
-    const Exit exit = exits_.of(program).value_or(Exit());
-    if (!speaks_for(task.rank(), program) || exit.status == 0) continue;
-    if (task.exit.status == 0) task.is_judged = false;
-    task.exit = exit;
-  }
-  const std::optional<Exit> missing = exits_.missing_step_in(task.number);
-  if (!missing || task.exit.status != 0 || options_.trust_wrapper) return;
-  progress(
-      fmt::format("{}: its wrapper could not start a command, which may be a program; if the "
-                  "wrapper is to judge that, give --trust-wrapper",
-                  name_of(task.rank())));
-  task.exit = *missing;
-  task.is_judged = false;
-}
-
-void Tasks::adopt_vanishing(Task& task) const {
-  const Rank& rank = task.rank();
-  const auto has_vanished = [&](const Program& program) {
-    return speaks_for(rank, program) && exits_.has_vanished(program);
-  };
-  const bool is_unseen = rank.programs.empty() ? exits_.has_any_vanished_in(task.number)
-                                               : std::ranges::any_of(rank.programs, has_vanished);
-  if (task.exit.status != 0 || !is_unseen) return;
-  progress(fmt::format("{}: {}", name_of(rank), launch::kUnseenExit));
-  task.exit.status = kResultsLost;
-  task.has_vanished = true;
-  task.is_judged = false;
-}
-
-std::optional<int> Tasks::program_status(const Task& task) const {
-  const std::vector<Program>& programs = task.rank().programs;
-  const std::optional<Exit> exit = programs.empty() ? std::nullopt : exits_.of(programs.back());
-  return exit ? std::optional(exit->status) : std::nullopt;
-}
-
-RankExit Tasks::exit_of(const Task& task) const {
-  const Rank& rank = task.rank();
-  RankExit exit{rank.label, task.exit.status, rank.last_read};
-  for (const Program& program : rank.programs) {
-    // A later program's success is not that of one which had failed before it.
-    if (exit.status != 0 || exits_.of(program).value_or(Exit()).status == 0)
-      append(exit.processes, program.process.value);
-  }
-  exit.names_all = task.knows_programs;
-  if (exit.status == 0 && rank.standing != Standing::kLeft && !task.link.notice().ended)
-    exit.stopped_by = task.stopped_by;
-  return exit;
-}
-
 void Tasks::linger(Task& task, const std::vector<pid_t>& left, Duration elapsed) const {
   // A spare may be about to write the same files.
   if (task.exit.status != 0 || task.rank().standing == Standing::kEvicted) {
@@ -299,22 +227,6 @@ void Tasks::linger(Task& task, const std::vector<pid_t>& left, Duration elapsed)
   if (notice.empty() && loss.empty()) return;
   progress(fmt::format("{}: {}{}", name_of(task.rank()), notice, loss));
   if (!loss.empty() && stake_of(task) != Stake::kNone) task.link.note_loss({kResultsLost, loss});
-}
-
-// The log's order decides: a member's failure counts unless the job learned of it before its end.
-void Tasks::judge(Task& task) const {
-  const Rank& rank = task.rank();
-  const std::optional<End>& end = task.link.notice().ended;
-  task.is_judged = task.exit.status == 0 || end || rank.standing != Standing::kMember;
-  const bool counts = rank.standing == Standing::kLeft ||
-                      (rank.standing == Standing::kDetached && program_status(task) == 0) ||
-                      (rank.standing >= Standing::kExpected && end && !is_by_exits(*end));
-  if (task.exit.status == 0 || !counts) return;
-  const std::string fate =
-      task.has_vanished ? "died, and its wrapper did not tell how," : task.exit.describe();
-  task.link.note_loss(
-      {task.exit.status, fmt::format("{} {} after {}", name_of(rank), fate,
-                                     end ? "the job's end" : "it had left the job")});
 }
 
 Stake Tasks::stake_of(const Task& task) const {

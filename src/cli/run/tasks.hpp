@@ -77,7 +77,7 @@ class Tasks {
     Time started = kNever;
     Exit exit;
     bool is_spare = false;
-    bool has_vanished = false;    // its program, so `exit` is not a real one
+    std::string_view fate;        // what to say in place of `exit`, if that is not a real one
     bool is_judged = false;       // it is settled whether the exit counts
     bool knows_programs = false;  // the daemon has named them since the exit
     Duration blind_for{};         // we could not look for its leftovers
@@ -91,6 +91,7 @@ class Tasks {
     }
   };
 
+  [[nodiscard]] static std::string name_of(const supervision::Rank& rank);
   // By the tasks' sessions. Nothing if /proc can't be read just now.
   [[nodiscard]] std::optional<std::map<pid_t, std::vector<pid_t>>> find_leftovers() const;
   // False while an exiting task should wait for another look.
@@ -100,6 +101,9 @@ class Tasks {
   void await_programs(Task& task, const std::vector<pid_t>& left) const;
   void adopt_failure(Task& task) const;
   void adopt_vanishing(Task& task) const;
+  void demand_evidence(Task& task) const;
+  // Returns what the job is to be told of a task of which nothing is left.
+  [[nodiscard]] RankExit conclude(Task& task);
   void linger(Task& task, const std::vector<pid_t>& left, Duration elapsed) const;
   void judge(Task& task) const;
   // Of its last program, once that is reaped. A wrapper may go on to copy the results.

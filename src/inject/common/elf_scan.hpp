@@ -109,13 +109,13 @@ template <typename Found>
 
 // Of the file that execvp() would run.
 template <typename Found>
-[[nodiscard]] Found examine_command(const char* name, Found (*examine)(std::string_view)) {
-  if (std::strchr(name, '/') != nullptr) return examine_file(name, examine);
+[[nodiscard]] Found examine_command(const char* name, Found (*examine)(const char*)) {
+  if (std::strchr(name, '/') != nullptr) return examine(name);
   std::array<char, PATH_MAX> path{};
   for (const char* folder = std::getenv("PATH"); folder != nullptr;) {
     const auto length = static_cast<int>(std::strcspn(folder, ":"));
     std::snprintf(path.data(), path.size(), "%.*s%s%s", length, folder, length ? "/" : "", name);
-    if (::access(path.data(), X_OK) == 0) return examine_file(path.data(), examine);
+    if (::access(path.data(), X_OK) == 0) return examine(path.data());
     folder = folder[length] == ':' ? folder + length + 1 : nullptr;
   }
   return {};
@@ -128,7 +128,7 @@ static_assert(Linkage{} == Linkage::kNone);
 }
 
 [[nodiscard]] inline Linkage mpi_in_command(const char* name) {
-  return examine_command(name, mpi_in_image);
+  return examine_command(name, mpi_in_file);
 }
 
 }  // namespace pset::launch

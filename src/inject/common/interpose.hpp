@@ -5,12 +5,23 @@
 #include <dlfcn.h>
 #include <link.h>
 #include <sys/socket.h>
+#include <charconv>
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
 
+#include "inject/common/c_library.hpp"
+
 namespace pset::mend {
+
+// The number with which `text` begins, or 0. Newer versions of glibc give strtol() another name,
+// which musl lacks.
+inline int64_t number_at(const char* text) {
+  int64_t number = 0;
+  std::from_chars(text, text + std::strlen(text), number);
+  return number;
+}
 
 inline const char* library_of(const void* caller) {
   Dl_info info{};
@@ -33,7 +44,7 @@ Function* next_for(const void* caller, const char* name) {
 // The rank's socket to its launcher; -1 if it has none.
 inline int manager_socket() {
   const char* number = std::getenv("PMI_FD");
-  return number == nullptr ? -1 : static_cast<int>(std::strtol(number, nullptr, 10));
+  return number == nullptr ? -1 : static_cast<int>(number_at(number));
 }
 
 inline bool tell_manager(std::string_view line) {
@@ -52,6 +63,7 @@ inline bool is_finalizing = false;
 template <typename Function>
 Function* from_mpi(const char* name) {
   void* found = ::dlsym(RTLD_NEXT, name);
+  if (!has_glibc()) return reinterpret_cast<Function*>(found);
   bool after_us = false;  // a profiler before us would call us again
   for (const link_map* one = _r_debug.r_map; one && found == nullptr; one = one->l_next) {
     void* library = after_us ? ::dlopen(one->l_name, RTLD_LAZY | RTLD_NOLOAD) : nullptr;

@@ -7,19 +7,23 @@
 #include <cstdlib>
 #include <string_view>
 
+#include "inject/common/interpose.hpp"
+
 namespace pset::mend {
 namespace {
 
 Launcher find_launcher() {
   Launcher found;
-  char* rest = std::getenv(launch::kLauncherVariable);
-  if (rest == nullptr) return {};
+  const char* rest = std::getenv(launch::kLauncherVariable);
+  if (rest == nullptr || !has_glibc()) return {};
   std::snprintf(found.setting.data(), found.setting.size(), "%s=%s", launch::kLauncherVariable,
                 rest);
-  found.position = std::strtoul(rest, &rest, 10);
-  if (*rest != ':') return {};
-  found.world_size = static_cast<int>(std::strtol(rest + 1, &rest, 10));
-  if (*rest != ':') return {};
+  found.position = static_cast<uint32_t>(number_at(rest));
+  rest = std::strchr(rest, ':');
+  if (rest == nullptr) return {};
+  found.world_size = static_cast<int>(number_at(rest + 1));
+  rest = std::strchr(rest + 1, ':');
+  if (rest == nullptr) return {};
   found.warden = launch::report_address(rest + 1);
   found.address = launch::report_address(std::strrchr(rest, ':') + 1);
   return found;
@@ -28,42 +32,61 @@ Launcher find_launcher() {
 [[maybe_unused]] const Launcher& found_at_start = launcher();
 pid_t teller = 0;  // a child after fork has told nothing yet
 
-// 0 if that is hidden. It allocates nothing.
-pid_t parent_of(pid_t pid) {
-  std::array<char, 128> text{};
-  std::snprintf(text.data(), text.size(), "/proc/%d/stat", pid);
-  const int file = ::open(text.data(), O_RDONLY | O_CLOEXEC);
-  const bool is_read = ::read(file, text.data(), text.size() - 1) > 0;
-  ::close(file);
-  const char* const after_name = is_read ? std::strrchr(text.data(), ')') : nullptr;
-  return after_name ? static_cast<pid_t>(std::strtol(after_name + sizeof ") S", nullptr, 10)) : 0;
-}
-
 void add_ancestors(Report& report) {
+  constexpr int kParentField = 4;
   const int error = errno;
   pid_t last = 0;
   for (int32_t& ancestor : report.ancestors) {
-    last = ancestor = last == 0 ? ::getppid() : parent_of(last);
+    last = ancestor =
+        last == 0 ? ::getppid() : static_cast<pid_t>(ProcessStat(last).field(kParentField));
     if (last <= 1) break;
   }
   errno = error;
 }
 
+// Such a report says nothing of its sender that an exec would have to take back.
+bool is_of_another(Report::Kind kind) {
+  using enum Report::Kind;
+  return std::ranges::count(std::array{kReaped, kReapedParent, kCommandFailed, kDropsLibrary,
+                                       kLoadsMpi, kLeadsGroup},
+                            kind) > 0;
+}
+
 }  // namespace
+
+ProcessStat::ProcessStat(pid_t pid) {
+  std::array<char, 32> path{};
+  std::snprintf(path.data(), path.size(), "/proc/%d/stat", pid);
+  const int file = ::open(path.data(), O_RDONLY | O_CLOEXEC);
+  [[maybe_unused]] const ssize_t size = ::read(file, text_.data(), text_.size() - 1);
+  ::close(file);
+}
+
+std::string_view ProcessStat::name() const {
+  const char* const open = std::strchr(text_.data(), '(');
+  const char* const close = std::strrchr(text_.data(), ')');
+  return open != nullptr && close != nullptr ? std::string_view(open + 1, close) : "";
+}
+
+int64_t ProcessStat::field(int number) const {
+  const char* at = std::strrchr(text_.data(), ')');
+  for (int passed = 2; passed < number && at != nullptr; ++passed) at = std::strchr(at + 1, ' ');
+  return at != nullptr ? number_at(at + 1) : 0;
+}
 
 const Launcher& launcher() {
   static const Launcher kFound = find_launcher();
   return kFound;
 }
 
-bool tell(Report::Kind kind, int value, int child) {
+bool tell(Report report) {
+  const Report::Kind kind = report.kind;
   if (launcher().setting[0] == '\0') return false;
   const bool for_warden = kind == Report::Kind::kLeadsGroup;
   if (for_warden && launcher().warden.sun_path[1] == '\0') return false;
   const sockaddr_un address = for_warden ? launcher().warden : launcher().address;
-  if (kind != Report::Kind::kReaped && kind != Report::Kind::kLoadsMpi && !for_warden)
-    teller = ::getpid();
-  Report report{kind, value, child, launcher().position};
+  if (!is_of_another(kind)) teller = ::getpid();
+  report.position = launcher().position;
   if (kind == Report::Kind::kLinkedToMpi || kind == Report::Kind::kLoadsMpi) add_ancestors(report);
   return launch::send_report(address, report);
 }

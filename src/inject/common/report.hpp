@@ -3,6 +3,9 @@
 
 #include <dlfcn.h>
 
+#include <string_view>
+
+#include "inject/common/c_library.hpp"
 #include "local/rank_report.hpp"
 
 namespace pset::mend {
@@ -20,7 +23,24 @@ struct Launcher {
 [[nodiscard]] const Launcher& launcher();
 
 // False if no launcher listens. It keeps errno, and is safe in a signal handler and after vfork.
-bool tell(Report::Kind kind, int value = 0, int child = 0);
+bool tell(Report report);
+inline bool tell(Report::Kind kind, int value = 0, int child = 0) {
+  return tell({kind, value, child});
+}
+
+// The start of /proc/PID/stat. If that is hidden, the name is empty and all fields are 0. It
+// allocates nothing.
+class ProcessStat {
+ public:
+  explicit ProcessStat(pid_t pid);
+
+  [[nodiscard]] std::string_view name() const;
+  // Fields are numbered as in proc(5). Only those from 4 to 11 are sure to have been read.
+  [[nodiscard]] int64_t field(int number) const;
+
+ private:
+  std::array<char, 256> text_{};
+};
 
 // Says that this process is its rank's program. Call it before MPI starts.
 void greet();

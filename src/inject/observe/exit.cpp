@@ -21,10 +21,10 @@ pid_t announced = 0;  // a child after fork has not been
 void tell_exit(int status, void* /*argument*/) {
   if (announced == ::getpid()) tell(Report::Kind::kExits, W_EXITCODE(status & 0xff, 0));
   tell_if_never_started(status & 0xff);
-  tell_if_script_failed(status & 0xff);
 }
 
 [[gnu::constructor]] void announce() {
+  if (!has_glibc()) return;
   ::on_exit(tell_exit, nullptr);          // also for the children that a shell forks
   if (::getsid(0) == ::getpid()) return;  // the supervisor's own child, or one that has detached
   announced = ::getpid();

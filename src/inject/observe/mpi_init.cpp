@@ -84,6 +84,7 @@ void note_exit(int status) {
 }
 
 [[gnu::constructor]] void begin() {
+  if (!has_glibc()) return;
   const auto at_exit = [](int status, void* /*argument*/) {
     if (!has_greeted && has_started_mpi_unseen()) greet();
     if (known_as == 0 && (status & 0xff) != 0 && !began_with_mpi && has_loaded_mpi())
@@ -103,7 +104,8 @@ void note_exit(int status) {
   }
   announce();
   // It may detach, and leave MPI_Init to its child.
-  ::pthread_atfork(nullptr, nullptr, [] { announce(); });
+  ::__register_atfork(
+      nullptr, nullptr, [] { announce(); }, nullptr);
 }
 
 // 0 if the library has none of the three known binary interfaces.
@@ -147,7 +149,7 @@ template <typename... Arguments>
 int init(const void* caller, const char* name, Arguments... arguments) {
   auto* const real = meant_by<int(Arguments...)>(caller, name);
   if (real == nullptr) return 1;
-  if (!is_of_real_mpi(reinterpret_cast<void*>(real))) return real(arguments...);
+  if (!has_glibc() || !is_of_real_mpi(reinterpret_cast<void*>(real))) return real(arguments...);
   greet();
   const int error = real(arguments...);
   if (const int size = error == 0 && launcher().world_size != 0 ? world_size() : 0)
@@ -165,7 +167,7 @@ int abort_world(const void* caller, const char* name, uintptr_t group, int code)
 }  // namespace
 
 void greet() {
-  if (std::exchange(has_greeted, true)) return;
+  if (!has_glibc() || std::exchange(has_greeted, true)) return;
   // The handler in begin() runs after libraries' destructors, of which peers can abort.
   ::on_exit(
       [](int status, void* /*argument*/) {

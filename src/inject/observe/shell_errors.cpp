@@ -1,28 +1,25 @@
 #include "inject/observe/shell_errors.hpp"
 
-#include <fcntl.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <climits>
 #include <cstdio>
+#include <cstdlib>
 #include <string_view>
 #include <utility>
 
-#include "inject/common/elf_scan.hpp"
 #include "inject/common/report.hpp"
 
 namespace pset::mend {
 namespace {
 
+PSET_NEXT(chdir);
 PSET_NEXT(write);
 PSET_NEXT(strerror);
 PSET_NEXT(setenv);  // Bash has one of its own, which does not work before its main()
 
 bool is_wrapper = false;  // this process, and it is a shell
-pid_t wrapper = 0;        // and not a child that it has forked
 pid_t failed_to_exec = 0;
-pid_t complained = 0;  // of a file
 
 bool is_shell(std::string_view name) {
   constexpr std::array<std::string_view, 9> kShells{"sh",    "bash", "dash", "ash", "ksh",
@@ -63,30 +60,10 @@ bool is_word_of_parent(std::string_view command) {
   if (mark != nullptr && std::strcmp(mark, rank) == 0) return;
   is_wrapper = count < 3 || words[1] != std::string_view("-c") || ::getpgrp() == ::getpid() ||
                has_shell_for_parent() || is_word_of_parent(words[2]);
-  wrapper = ::getpid();
   if (!is_wrapper) next_setenv()(kProbeMark, rank, 1);
 }
 
-bool is_or_may_start_mpi(std::string_view image) {
-  using std::string_view_literals::operator""sv;
-  constexpr std::array kStarters{"\0execv"sv, "\0execl"sv, "\0posix_spawn"sv, "\0system\0"sv,
-                                 "\0popen\0"sv};
-  const auto names = [&](std::string_view call) {
-    return ::memmem(image.data(), image.size(), call.data(), call.size()) != nullptr;
-  };
-  return !image.starts_with(ELFMAG) || launch::mpi_in_image(image) != launch::Linkage::kNone ||
-         std::ranges::any_of(kStarters, names);
-}
-
 bool never_ran(int status) { return status == 126 || status == 127; }
-
-// A script that sends a complaint nowhere has expected it.
-bool is_heard() {
-  struct stat errors {};
-  struct stat nowhere {};
-  return ::fstat(STDERR_FILENO, &errors) != 0 || ::stat("/dev/null", &nowhere) != 0 ||
-         errors.st_rdev != nowhere.st_rdev;
-}
 
 bool is_in_function(const void* code, std::string_view name) {
   Dl_info found{};
@@ -109,7 +86,7 @@ int status_in(std::string_view complaint) {
       has(": cannot create [") || has(": cannot open [") ||
       (!complaint.ends_with('\n') &&
        (complaint.starts_with("cannot create ") || complaint.starts_with("cannot open ")));
-  return is_of_redirection && is_heard() ? 1 : 0;
+  return is_of_redirection ? 1 : 0;
 }
 
 // The command's name comes just before the reason. Other shells' failed exec tells the same.
@@ -125,9 +102,7 @@ bool is_of_a_path(std::string_view complaint) {
 
 bool is_shell() { return is_shell(program_invocation_short_name); }
 
-bool may_lead_to_mpi(const char* command) {
-  return launch::examine_command(command, is_or_may_start_mpi);
-}
+bool is_wrapping_shell() { return is_wrapper; }
 
 void note_failed_exec() {
   if (is_wrapper) failed_to_exec = ::getpid();
@@ -137,15 +112,7 @@ void tell_if_never_started(int status) {
   if (failed_to_exec == ::getpid() && never_ran(status)) {
     tell(Report::Kind::kLinkedToMpi);  // nothing shows that it is no program
     tell(Report::Kind::kExits, W_EXITCODE(status, 0));
-  } else if (complained == ::getpid() && status == 1) {
-    tell(Report::Kind::kCannotRedirect, W_EXITCODE(status, 0), ::getppid());
   }
-}
-
-void tell_if_script_failed(int status) {
-  if (status != 0 && std::string_view(program_invocation_short_name).starts_with("python") &&
-      has_shell_for_parent())
-    tell(Report::Kind::kSuspectEnded, W_EXITCODE(status, 0));
 }
 
 void tell_if_missing(int wait_status) {
@@ -153,14 +120,18 @@ void tell_if_missing(int wait_status) {
     tell(Report::Kind::kSuspectEnded, wait_status);
 }
 
-// Other shells fork first, and the child complains, as of `./model >no/such/folder/log`. For a
-// function or a group, bash does not fork.
+// A `cd` that fails starts no process, and `cd run && ./model` then starts none at all.
+PSET_EXPORTED int chdir(const char* folder) noexcept {
+  const int result = next_chdir()(folder);
+  if (result != 0 && is_wrapper)
+    tell({.kind = Report::Kind::kCommandFailed, .value = W_EXITCODE(1, 0), .name = {"cd"}});
+  return result;
+}
+
+// Bash does not fork to redirect a function or a group, and complains without our write().
 PSET_EXPORTED char* strerror(int error) noexcept {
-  if (is_wrapper && error != EPIPE && error != ESRCH && is_heard()) {
-    if (wrapper != ::getpid()) complained = ::getpid();
-    if (is_in_function(__builtin_return_address(0), "redirection_error"))
-      tell(Report::Kind::kCannotRedirect, W_EXITCODE(1, 0), wrapper);
-  }
+  if (is_wrapper && is_in_function(__builtin_return_address(0), "redirection_error"))
+    tell(Report::Kind::kCommandFailed, W_EXITCODE(1, 0));
   return next_strerror()(error);
 }
 
@@ -168,7 +139,7 @@ PSET_EXPORTED ssize_t write(int target, const void* bytes, size_t size) {
   if (is_wrapper && target == STDERR_FILENO) {
     const std::string_view complaint(static_cast<const char*>(bytes), size);
     if (const int status = status_in(complaint))
-      tell(status == 1               ? Report::Kind::kCannotRedirect
+      tell(status == 1               ? Report::Kind::kCommandFailed
            : is_of_a_path(complaint) ? Report::Kind::kCannotRunFile
                                      : Report::Kind::kSuspectEnded,
            W_EXITCODE(status, 0));

@@ -5,15 +5,13 @@ namespace pset::mend {
 
 // All are safe after vfork.
 
-// This process is.
+// Whether this process is a shell.
 [[nodiscard]] bool is_shell();
-// It has MPI, or can start another program.
-[[nodiscard]] bool may_lead_to_mpi(const char* command);
+// This process is a shell that no program has started as a probe, or a child that one has forked.
+[[nodiscard]] bool is_wrapping_shell();
 void note_failed_exec();
 // `status` is this process's own, as exit() takes it.
 void tell_if_never_started(int status);
-// Likewise. In a task, Python may have failed before it could import libpset.
-void tell_if_script_failed(int status);
 // `wait_status` is a child's.
 void tell_if_missing(int wait_status);
 

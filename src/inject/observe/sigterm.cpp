@@ -31,7 +31,9 @@ void on_stop(int signal, siginfo_t* info, void* context) {
 
 }  // namespace
 
-bool is_tasks_stop(int signal) { return signal == SIGTERM && launcher().world_size == 0; }
+bool is_tasks_stop(int signal) {
+  return signal == SIGTERM && launcher().world_size == 0 && has_glibc();
+}
 
 void tell_if_stopped(int signal, const siginfo_t* info) {
   if (is_tasks_stop(signal) && info->si_pid != ::getpid()) tell(Report::Kind::kToldToStop, signal);

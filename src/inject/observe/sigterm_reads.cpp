@@ -1,6 +1,4 @@
-// Sees the signals that a task's program reads from a signalfd: see stops.hpp.
-#undef _FORTIFY_SOURCE  // it would define read() too
-
+// Sees the signals that a task's program reads from a signalfd: see sigterm.hpp.
 #include <sys/syscall.h>
 
 #include "inject/common/report.hpp"

@@ -12,6 +12,8 @@
 #include "inject/common/elf_scan.hpp"
 #include "inject/common/interpose.hpp"
 #include "inject/common/report.hpp"
+#include "inject/observe/commands.hpp"
+#include "inject/observe/known_programs.hpp"
 #include "inject/observe/shell_errors.hpp"
 
 namespace pset::mend {
@@ -32,7 +34,9 @@ const char* const kOurFile = library_of(reinterpret_cast<const void*>(&next_wait
 
 // The C library reaps these children itself, and does not give their ids.
 int tell_of_unnamed(int status) {
-  if (status != -1) tell(Report::Kind::kReapedUnnamed, status);
+  if (status == -1) return status;
+  tell_of_command(status);
+  tell(Report::Kind::kReapedUnnamed, status);
   return status;
 }
 
@@ -44,6 +48,21 @@ void tell_of_kill(pid_t target, int signal) {
 
 bool sets(const char* setting, std::string_view name) {
   return std::strncmp(setting, name.data(), name.size()) == 0 && setting[name.size()] == '=';
+}
+
+// An exit status shows all that a plain tool has done, unless it has MPI or can start a program.
+bool may_hide_a_program(const char* path) {
+  const auto examine = [](std::string_view image) {
+    using std::string_view_literals::operator""sv;
+    constexpr std::array kStarters{"\0execv"sv, "\0execl"sv, "\0posix_spawn"sv, "\0system\0"sv,
+                                   "\0popen\0"sv};
+    const auto names = [&](std::string_view call) {
+      return ::memmem(image.data(), image.size(), call.data(), call.size()) != nullptr;
+    };
+    return !image.starts_with(ELFMAG) || launch::mpi_in_image(image) != launch::Linkage::kNone ||
+           std::ranges::any_of(kStarters, names);
+  };
+  return launch::examine_file(path, +examine);
 }
 
 // It may run after vfork, so it allocates only on the stack.
@@ -60,7 +79,8 @@ int with_this_library(const char* file, char* const* settings, Start start) {
   // To unset LD_PRELOAD alone is how a user does without us.
   const bool does_without = has_launcher && *others == '\0';
   const bool in_world = launcher().world_size != 0;
-  if (does_without && in_world && may_lead_to_mpi(file)) tell(Report::Kind::kDropsLibrary);
+  if (does_without && launch::examine_command(file, may_hide_a_program))
+    tell(Report::Kind::kDropsLibrary);
   if (kOurFile == nullptr || launcher().setting[0] == '\0' || does_without)
     return start(settings, false);
   if (has_launcher && std::strstr(others, kOurFile) != nullptr) return start(settings, in_world);
@@ -110,10 +130,13 @@ int spawn(decltype(&::posix_spawn) next, Examine examine, char* const* settings,
 }  // namespace
 
 PSET_EXPORTED pid_t wait4(pid_t which, int* status, int options, rusage* usage) noexcept {
+  Zombie zombie;
+  if (!await_command(which, options, zombie)) return -1;
   int found = 0;
   const pid_t child = next_wait4()(which, &found, options, usage);
   if (child <= 0) return child;
   if (WIFEXITED(found) || WIFSIGNALED(found)) {
+    tell_of_command(found, zombie.pid == child ? zombie : Zombie());
     tell(Report::Kind::kReaped, found, child);
     tell_if_missing(found);
   }
@@ -134,9 +157,10 @@ PSET_EXPORTED pid_t wait(int* status) { return wait4(-1, status, 0, nullptr); }
 PSET_EXPORTED int waitid(idtype_t type, id_t which, siginfo_t* info, int options) {
   const int result = next_waitid()(type, which, info, options);
   if (result == 0 && info != nullptr && info->si_pid != 0 && info->si_code <= CLD_DUMPED) {
-    const bool exited = info->si_code == CLD_EXITED;
-    tell(Report::Kind::kReaped, exited ? W_EXITCODE(info->si_status, 0) : info->si_status,
-         info->si_pid);
+    const int found =
+        info->si_code == CLD_EXITED ? W_EXITCODE(info->si_status, 0) : info->si_status;
+    tell_of_command(found);
+    tell(Report::Kind::kReaped, found, info->si_pid);
   }
   return result;
 }
@@ -151,16 +175,19 @@ PSET_EXPORTED int killpg(pid_t group, int signal) noexcept {
   return next_killpg()(group, signal);
 }
 
-PSET_EXPORTED int system(const char* command) { return tell_of_unnamed(next_system()(command)); }
+PSET_EXPORTED int system(const char* command) {
+  const int status = next_system()(command);
+  return command == nullptr ? status : tell_of_unnamed(status);  // that only asks for a shell
+}
 
 PSET_EXPORTED int pclose(FILE* stream) { return tell_of_unnamed(next_pclose()(stream)); }
 
 PSET_EXPORTED int execve(const char* file, char* const* words, char* const* settings) noexcept {
-  return exec(next_execve(), launch::mpi_in_file, file, words, settings);
+  return exec(next_execve(), linkage_of_file, file, words, settings);
 }
 
 PSET_EXPORTED int execvpe(const char* file, char* const* words, char* const* settings) noexcept {
-  return exec(next_execvpe(), launch::mpi_in_command, file, words, settings);
+  return exec(next_execvpe(), linkage_of_command, file, words, settings);
 }
 
 PSET_EXPORTED int execv(const char* file, char* const* words) noexcept {
@@ -175,15 +202,14 @@ PSET_EXPORTED int posix_spawn(pid_t* child, const char* file,
                               const posix_spawn_file_actions_t* acts,
                               const posix_spawnattr_t* options, char* const* words,
                               char* const* settings) {
-  return spawn(next_posix_spawn(), launch::mpi_in_file, settings, child, file, acts, options,
-               words);
+  return spawn(next_posix_spawn(), linkage_of_file, settings, child, file, acts, options, words);
 }
 
 PSET_EXPORTED int posix_spawnp(pid_t* child, const char* file,
                                const posix_spawn_file_actions_t* acts,
                                const posix_spawnattr_t* options, char* const* words,
                                char* const* settings) {
-  return spawn(next_posix_spawnp(), launch::mpi_in_command, settings, child, file, acts, options,
+  return spawn(next_posix_spawnp(), linkage_of_command, settings, child, file, acts, options,
                words);
 }
 

@@ -10,6 +10,7 @@
 #include "launch/environment/rank_variables.hpp"
 #include "launch/environment/root_port.hpp"
 #include "launch/pmi/pmix_process.hpp"
+#include "local/rank_report.hpp"
 
 namespace pset::launch {
 namespace {
@@ -199,6 +200,7 @@ Variables variables_for(const Plan& plan, const World& world, const LocalRank& r
   if (world.checkpoint) variables["PSET_CHECKPOINT"] = std::to_string(*world.checkpoint);
   if (!plan.preload.empty()) {
     variables["LD_PRELOAD"] += ":" + plain_name_for(plan.preload, folder).string();
+    variables[kMarksVariable] = folder;
     // Or else AddressSanitizer refuses to start behind a preloaded library.
     variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + value_of("ASAN_OPTIONS");
   }

@@ -52,7 +52,7 @@ struct Plan {
   std::filesystem::path libpmi;       // for ranks that load one, or empty
   Variables exported;                 // by the user, and no longer in our own environment
   // The memory that is shared with the ranks. ProgressSigns owns it.
-  const ProgressMarks* marks = nullptr;
+  ProgressMarks* marks = nullptr;
   RankBoard* board = nullptr;
   Binder binder;
   // For a pretend node, on a loopback address: how many cores all nodes have together.

@@ -80,7 +80,8 @@ def start_world(make_cluster):
 @pytest.fixture
 def start_job(start_world):
     def start(*flags, before="", **variables):
-        return Job(start_world("--keep", "64K", *flags, script=before + RANK,
+        # Orders may try commands that fail.
+        return Job(start_world("--keep", "64K", "--trust-wrapper", *flags, script=before + RANK,
                                env=WITH_PSET | {"PSET_KEPT": "an outer job's"} | variables))
     return start
 

@@ -12,7 +12,7 @@ WITH_PSET = os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}"}
 RANK = r"""
 printf '{"rank": %s, "pid": %s, "restarts": %s, "home": "%s", "kept": "%s", "found": "%s"}\n' \
   $PSET_WORLD_RANK $$ $PSET_RESTARTS $PSET_KEEP "${PSET_KEPT-none}/${PSET_CHECKPOINT-none}" \
-  "$(cat $PSET_KEEP/last/deep/state 2>/dev/null)"
+  "$([ ! -e $PSET_KEEP/last/deep/state ] || cat $PSET_KEEP/last/deep/state)"
 save() {
   mkdir -p $PSET_KEEP/next/deep
   echo $PSET_WORLD_RANK of world $PSET_RESTARTS at $1 >$PSET_KEEP/next/deep/state

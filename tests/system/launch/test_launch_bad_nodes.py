@@ -280,7 +280,7 @@ def test_a_helper_on_a_hung_mount_is_no_hung_start(make_cluster, undo):
     nodes = Nodes(make_cluster(), 2)
     bad = BadNode(nodes, 1, "hung_mount", shutil.which("true"), undo)
     bad.hung_mount()
-    nodes.begin().launch_all("--stall=5s", "sh", "-c",
+    nodes.begin().launch_all("--stall=5s", "--trust-wrapper", "sh", "-c",
                              f"ls {bad.program}.$$ & sleep 10; kill -9 $!")
     assert [nodes.status_of(1), nodes.status_of(2)] == [0, 0]
 

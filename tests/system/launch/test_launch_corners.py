@@ -115,20 +115,6 @@ def test_a_wholly_static_mpi_with_an_emptied_environment_never_runs(start, tmp_p
     assert world.status() == 1 and "MPI routine" not in world.output.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sound jobs try tools in that way")
-@only("mpich")
-@pytest.mark.parametrize("script", [
-    f"no-such-model; {{}} {WHOLE}",
-    "{} >$UNSET; echo done", "{} 2>/dev/null >no/log; echo done", "cd no && {}; echo done",
-    f"{{0}} {WHOLE}; {{0}} >no/log; echo done",
-    f"{sys.executable} -c 'import no_such_module'; echo done",
-    f"""{sys.executable} -c 'import os; os.system("no-such-model")'"""],
-    ids=["before-mpi", "ambiguous", "silenced", "cd", "after-mpi",
-         "script", "python"])
-def test_a_model_that_leaves_no_trace_fails_the_job(start, model, script):  # noqa: F811
-    assert start(script.format(model)).status() != 0
-
-
 def test_a_static_program_may_take_long_to_reach_mpi_init(start, static_model):  # noqa: F811
     assert start(f"{static_model} sleep=30 {WHOLE}", "--init-limit=1s").status() == 0
 

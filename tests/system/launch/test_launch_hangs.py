@@ -28,7 +28,10 @@ def restarts(world):
     (("--progress-file", "beat"), "touch beat"),
     (("--progress-output",), "echo step"),
     ((), f"PYTHONPATH={ROOT}/bindings/python {sys.executable} "
-         "-c 'import pset; pset.progress()'")], ids=["commit", "file", "output", "call"])
+         "-c 'import pset; pset.progress()'"),
+    ((), f"PYTHONPATH={ROOT}/bindings/python unshare --user --map-root-user {sys.executable} "
+         "-c 'import pset; pset.progress()'")],
+    ids=["commit", "file", "output", "call", "call-in-a-container"])
 def test_one_ranks_progress_keeps_the_world_until_it_stops(start_world, shell_rank, flags, work):
     world = start_world(*LIMIT, *flags, script=working(shell_rank, 5, work))
     world.ranks()

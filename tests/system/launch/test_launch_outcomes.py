@@ -122,7 +122,7 @@ def test_a_kill_of_a_serial_step_after_the_model_is_a_crash(start, model):  # no
     ("no-such-model; echo done", 127), ("timeout 99 sh -c './model; echo done'", 127),
     (f"{{0}} {WHOLE}; ./model; echo done", 127), ("env -u LD_PRELOAD sh -c 'false; :'", 74),
     ("setsid sleep 30 >/dev/null 2>&1 &", 74), (f"./model; {{0}} {WHOLE}", 127),
-    ("dash -c 'no-such-model; echo done'", 127), ("(sleep 0.2; exec nice ./model) &", 127),
+    ("dash -c 'no-such-model; echo done'", 127), ("(sleep 0.2; exec nice ./model) &", 74),
     ("flock -s . sh -c './model; echo done'", 127), ("env -u LD_PRELOAD {0} exit=3; :", 74),
     ("env -u LD_PRELOAD nice sh -c 'false; :'", 74), ("env -u LD_PRELOAD ldd --version", 74),
     (f"/opt/no-such-model; {{0}} {WHOLE}", 127),
@@ -146,10 +146,13 @@ def test_a_model_that_detaches_and_starts_late_is_waited_for(start, model):  # n
     assert world.status() == 0 and world.output.read_text().split() == 2 * ["result"]
 
 
-def test_a_program_without_mpi_may_probe_for_a_missing_tool(start):  # noqa: F811
+@pytest.mark.parametrize("flags, status", [([], 74), (["--trust-wrapper"], 0)])
+def test_a_program_without_mpi_needs_trust_to_probe_for_a_missing_tool(
+        start, flags, status):  # noqa: F811
     world = start(f"""exec {sys.executable} -c 'import os
-os.system("no-such-tool"); os.system("/no/such/tool"); os.system("no-such-tool | wc -l")'""")
-    assert world.status() == 0
+os.system("no-such-tool"); os.system("/no/such/tool"); os.system("no-such-tool | wc -l")'""",
+                  *flags)
+    assert world.status() == status and "restarting" not in world.errors.read_text()
 
 
 @pytest.mark.parametrize("shell", ["sh", "bash"])

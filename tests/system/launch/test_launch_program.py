@@ -118,7 +118,8 @@ def test_a_wrapper_passes_on_the_kill_of_a_program_without_mpi(start, wrapper):
 
 @only("mpich")
 @pytest.mark.parametrize("script", [
-    "sh -c 'kill -SEGV $$'; true", "LD_PRELOAD=libmpich.so.12 sh -c 'sleep 0.3; kill -9 $$'; true",
+    "sh -c 'kill -SEGV $$'; {0} " + WHOLE,
+    "LD_PRELOAD=libmpich.so.12 sh -c 'sleep 0.3; kill -9 $$'; {0} " + WHOLE,
     "no-such-tool; {0} " + WHOLE, "{0} sleep=1",
     "{0} " + WHOLE + "; count=$(wc -l <none 2>/dev/null || echo 0); (cd none && :); echo done",
     *[f"""{{0}} touch=m$$ await=never & until [ -e m$$ ]; do sleep 0.05; done

@@ -45,9 +45,9 @@ def test_a_second_programs_early_failure_counts_while_the_first_runs(
 
 
 @only("mpich")
-@pytest.mark.parametrize("name", ["SIGKILL", pytest.param("SIGTERM", marks=pytest.mark.xfail(
-    reason="it passes for a monitor that its wrapper ends", match="was killed by SIGTERM"))])
-def test_a_second_program_that_is_killed_from_outside_has_crashed(start, model, name):  # noqa: F811
+@pytest.mark.parametrize("name, is_crash", [("SIGKILL", True), ("SIGTERM", False)])
+def test_a_second_program_has_crashed_if_it_is_killed_and_not_if_it_is_asked_to_stop(
+        start, model, name, is_crash):  # noqa: F811
     world = start(f"""{model} {WHOLE} touch=first$$ await=second$$ &
         until [ -e first$$ ]; do sleep 0.05; done
         (echo $BASHPID >>pids; exec {model} say=ready await=go); touch second$$; wait""")
@@ -56,19 +56,20 @@ def test_a_second_program_that_is_killed_from_outside_has_crashed(start, model, 
     for pid in pids.read_text().split():
         os.kill(int(pid), signal.Signals[name])
     (world.cluster.folder / "go").touch()
-    assert world.status() == 0 and f"was killed by {name}" in world.errors.read_text()
+    assert world.status() == 0
+    assert (f"was killed by {name}" in world.errors.read_text()) == is_crash
 
 
-@pytest.mark.xfail(reason="it passes for an agent that may stay", match="assert 0 != 0")
 @only("mpich")
-def test_a_job_has_not_succeeded_before_its_detached_model_starts(start, model):  # noqa: F811
+def test_what_a_script_detaches_after_its_model_is_left_alone(start, model):  # noqa: F811
     world = start(f"""{model} {WHOLE}
         setsid sh -c 'echo $$ >>detached; touch up$PSET_WORLD_RANK
             until [ -e go ]; do sleep 0.05; done; exec {model} exit=3' &>/dev/null &
         until [ -e up$PSET_WORLD_RANK ]; do sleep 0.05; done""", "--linger=2s")
     folder = world.cluster.folder
     try:
-        assert world.status() != 0
+        assert world.status() == 0
+        assert all(is_running(int(pid)) for pid in (folder / "detached").read_text().split())
     finally:
         (folder / "go").touch()
         pids = list(map(int, (folder / "detached").read_text().split()))
@@ -98,10 +99,8 @@ def test_a_static_mpi_that_ignores_its_variables_fails_after_a_sound_program(
     assert start(f"{model} {WHOLE} && {build_static(tmp_path / 'deaf', DEAF_MPI)}").status() != 0
 
 
-@pytest.mark.parametrize("shell", [[], pytest.param(
-    ["sh", "-c", '"$@"; true', "sh"],
-    marks=pytest.mark.xfail(reason="it passes for a static tool", match="assert 0 != 0"))],
-    ids=["first", "behind-a-shell"])
+@pytest.mark.parametrize("shell", [[], ["sh", "-c", '"$@"; true', "sh"]],
+                         ids=["first", "behind-a-shell"])
 def test_a_brief_static_mpi_that_never_calls_fails_behind_a_static_wrapper(
         start_world, tmp_path, shell):
     world = start_world("--nodes", 1, "--node-timeout=60s", "--process-timeout=120s",
@@ -211,22 +210,19 @@ def test_a_kill_of_another_group_excuses_no_kill_of_a_second_program(start, mode
                                     "({{ {}; }} <no-input; :)"],
                          ids=["function", "group", "subshell"])
 def test_a_model_that_bash_cannot_redirect_fails_the_job(start, model, script):  # noqa: F811
-    assert start(script.format(model) + "; echo done").status() == 1
+    assert start(script.format(model) + "; echo done").status() == 74
 
 
 @only("mpich")
-@pytest.mark.parametrize("script", ["read x 2>/dev/null <none; cd none; source none; :",
-                                    f": >no/log; {{}} {WHOLE}; : >no/log; :"],
-                         ids=["without-mpi", "round-a-model"])
-def test_bash_may_miss_other_files(start, model, script):  # noqa: F811
-    assert start(script.format(model)).status() == 0
+def test_bash_may_miss_other_files_round_a_model(start, model):  # noqa: F811
+    script = f"read x <none; cd none; source none; : >no/log; {model} {WHOLE}; : >no/log; :"
+    assert start(script).status() == 0
 
 
 @pytest.mark.parametrize("shell", SHELLS)
 def test_a_shell_may_ask_for_what_is_missing(start_world, tmp_path, shell):
     (tmp_path / "script").write_text("which no-such\necho done\n" if shell == "tcsh" else """
-        type no-such; command -v no-such; found=$(cd /no/such 2>/dev/null && pwd)
-        cat 2>/dev/null </no/such; echo 'cannot open it: not found' >&2; ([ -e /no/such ])
+        type no-such; command -v no-such; echo 'cannot open it: not found' >&2; [ -e /no/such ]
         echo done""")
     world = start_world("--nodes", 1, layout=ONE_NODE, program=[shell, tmp_path / "script"])
     assert world.status() == 0, world.errors.read_text()

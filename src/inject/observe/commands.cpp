@@ -1,0 +1,66 @@
+#include "inject/observe/commands.hpp"
+
+#include <sys/wait.h>
+
+#include <cstdlib>
+
+#include "inject/common/report.hpp"
+#include "inject/observe/shell_errors.hpp"
+
+namespace pset::mend {
+namespace {
+
+PSET_NEXT(waitid);
+PSET_NEXT(sigaction);
+
+// A first process leads a group. So does `timeout`, which only passes a status on.
+bool is_wrapper() {
+  return launcher().setting[0] != '\0' && (is_wrapping_shell() || ::getpgrp() == ::getpid());
+}
+
+// Between our two waits such a handler would take the child from its caller. Shells guard against
+// that themselves.
+bool may_reap_in_handler() {
+  struct sigaction action {};
+  return !is_wrapping_shell() &&
+         (next_sigaction()(SIGCHLD, nullptr, &action) != 0 || action.sa_handler != SIG_DFL);
+}
+
+Zombie examine(pid_t pid) {
+  constexpr int kFlagsField = 9;
+  constexpr int kChildrensFaultsField = 11;
+  constexpr int64_t kForkedWithoutExec = 0x40;
+  const ProcessStat stat(pid);
+  Zombie zombie{.pid = pid,
+                .has_execed = (stat.field(kFlagsField) & kForkedWithoutExec) == 0,
+                .has_reaped = stat.field(kChildrensFaultsField) != 0};
+  if (zombie.has_execed) std::ranges::copy(stat.name().substr(0, 15), zombie.name.begin());
+  return zombie;
+}
+
+}  // namespace
+
+bool await_command(pid_t which, int options, Zombie& zombie) {
+  if (!is_wrapper() || may_reap_in_handler()) return true;
+  const idtype_t type = which > 0 ? P_PID : which == -1 ? P_ALL : P_PGID;
+  const auto id = static_cast<id_t>(which == 0 ? ::getpgrp() : std::abs(int64_t{which}));
+  const int error = errno;
+  siginfo_t info{};
+  if (next_waitid()(type, id, &info, options | WEXITED | WNOWAIT) != 0 && errno == EINTR)
+    return false;
+  if (info.si_pid != 0 && info.si_code <= CLD_DUMPED) zombie = examine(info.si_pid);
+  errno = error;
+  return true;
+}
+
+void tell_of_command(int wait_status, const Zombie& zombie) {
+  // A shell forks for a subshell or a redirection. Any other process forks its own workers.
+  if (!is_wrapper() || !(zombie.has_execed || is_wrapping_shell())) return;
+  if (wait_status != 0) {
+    tell({.kind = Report::Kind::kCommandFailed, .value = wait_status, .name = zombie.name});
+  } else if (zombie.has_reaped) {
+    tell({.kind = Report::Kind::kReapedParent, .child = zombie.pid, .name = zombie.name});
+  }
+}
+
+}  // namespace pset::mend

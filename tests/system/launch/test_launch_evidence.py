@@ -1,0 +1,100 @@
+"""Without MPI_Init or libpset, a job gets 0 only if every command of its wrapper was seen to
+succeed. Once the program has succeeded, the wrapper's other steps are its own to judge."""
+
+import shlex
+import subprocess
+import sys
+
+import pytest
+from harness import run_pset
+from test_launch_program import WHOLE, only
+from test_launch_unseen import build_static
+
+PYTHON = f"{sys.executable} -c "
+ONE_RANK = '[[set]]\nname = "all"\nranks = "0"\n'
+RUNS_ITS_WORDS = """#include <sys/wait.h>
+    #include <unistd.h>
+    int main(int n, char** words) { return fork() ? wait(0) < 0 : execv(words[1], words + 1); }"""
+as_rank_and_task = pytest.mark.parametrize("mode", [["--mpi"], []], ids=["rank", "task"])
+
+
+@pytest.fixture
+def run(make_cluster):
+    def run(*words):
+        cluster = make_cluster()
+        return run_pset("run", "--dir", cluster.dir, "--nodes", 1, "--layout",
+                        cluster.layout(ONE_RANK), *words, cwd=cluster.folder,
+                        stdin=subprocess.DEVNULL)
+    return run
+
+
+def assert_doubted(done, words=""):
+    assert done.returncode == 74, done.stderr
+    assert "--trust-wrapper" in done.stderr and words in done.stderr
+    assert "restarting" not in done.stderr
+
+
+@as_rank_and_task
+@pytest.mark.parametrize("script, words", [
+    ("/bin/true >$UNSET; echo done", ""),
+    ("/bin/true 2>/dev/null >no/log; echo done", ""),
+    (PYTHON + "'import no_such_module'; echo done", "exited with status 1"),
+    ("exec " + PYTHON + "'import os; os.system(\"no-such-model\")'", "status 127"),
+    ("exec " + PYTHON + "'import subprocess; subprocess.call(\"false\")'", "`false`"),
+    ("perl -e 'kill 9, $$' | cat", "`perl` was killed by SIGKILL"),
+    ("perl -e 'select(undef, undef, undef, 0.02) while kill 0, shift @{[@ARGV]}; exit 3' $$ &",
+     "status 3"),
+    ("env -u LD_PRELOAD sh -c 'no-such-model; :'", "LD_PRELOAD")],
+    ids=["ambiguous", "silenced", "script", "system", "subprocess", "pipe", "orphan", "unseen"])
+def test_a_failed_command_is_not_hidden_where_no_program_shows(run, mode, script, words):
+    assert_doubted(run(*mode, "--", "bash", "-c", script), words)
+
+
+@pytest.mark.parametrize("shell", ["bash", "dash", "ksh", "tcsh"])
+def test_a_model_that_a_failed_cd_skips_is_missed(run, shell):
+    script = "(cd no && ./model)\necho done" if shell == "tcsh" else "cd no && ./model; echo done"
+    assert_doubted(run("--mpi", "--", shell, "-c", script), "`cd`")
+
+
+@as_rank_and_task
+@pytest.mark.parametrize("shell", [[], ["sh", "-c", '"$@"; :', "sh"]], ids=["first", "later"])
+def test_a_static_wrappers_commands_are_not_seen(run, mode, shell, tmp_path):
+    wrapper = build_static(tmp_path / "wrapper", RUNS_ITS_WORDS)
+    assert_doubted(run(*mode, "--", *shell, wrapper, "/bin/false"), "static")
+
+
+@as_rank_and_task
+def test_a_trusted_wrapper_judges_its_own_commands(run, mode):
+    done = run(*mode, "--trust-wrapper", "--", "sh", "-c", "grep -q x /dev/null || echo none")
+    assert done.returncode == 0 and done.stdout.startswith("none\n")
+
+
+WORKERS = """import multiprocessing, subprocess
+with multiprocessing.get_context("fork").Pool(2) as pool: pool.map(abs, [1, 2])
+try: subprocess.call("no-such-tool")
+except FileNotFoundError: pass"""
+
+
+@as_rank_and_task
+@pytest.mark.parametrize("command", [
+    "hostname", "sh -c 'echo hi'", "bash -c 'yes | head -1; (yes; exit $?) | head -1'",
+    "sh -c '[ -e none ] || timeout 60 sh -c \"ls; ls\"; cd /; ls'", PYTHON + shlex.quote(WORKERS)],
+    ids=["hostname", "echo", "closed-pipe", "nested", "workers"])
+def test_sound_commands_need_no_flag(run, mode, command):
+    done = run(*mode, "--", *shlex.split(command))
+    assert done.returncode == 0, done.stderr
+
+
+@as_rank_and_task
+def test_a_static_tool_that_starts_nothing_needs_no_flag(run, mode, tmp_path):
+    tool = build_static(tmp_path / "tool", "int main() {}")
+    assert run(*mode, "--", "sh", "-c", f"{tool}; echo done").returncode == 0
+
+
+@only("mpich")
+@pytest.mark.parametrize("script, failure", [(f"no-such-step; {{}} {WHOLE}", 127),
+                                             (f"{{0}} {WHOLE}; {{0}} >no/log; echo done", 1)],
+                         ids=["before", "after"])
+def test_a_step_beside_a_sound_model_is_the_scripts_to_judge(run, model, script, failure):
+    for start, status in ("", 0), ("set -e; ", failure):
+        assert run("--mpi", "--", "bash", "-c", start + script.format(model)).returncode == status
