@@ -8,17 +8,11 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "os/subnet.hpp"
 
 struct nlmsghdr;
 
 namespace pset::launch {
-
-struct Subnet {
-  uint32_t ip = 0;
-  uint32_t mask = 0;
-
-  [[nodiscard]] bool holds(uint32_t other) const { return ((other ^ ip) & mask) == 0; }
-};
 
 class Interfaces {
  public:
@@ -42,7 +36,7 @@ class Interfaces {
   void read(const nlmsghdr& message, std::vector<Subnet>& changed);
 
   Descriptor news_;
-  std::map<unsigned, Interface> interfaces_;  // with an IPv4 address, by index
+  std::map<unsigned, Interface> interfaces_;  // with an address, by index
 };
 
 // Whether this address of ours is on a virtual cable, as in a container or a network namespace.

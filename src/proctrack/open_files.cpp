@@ -9,7 +9,6 @@
 #include <iterator>
 #include <sstream>
 
-#include "base/address.hpp"
 #include "os/procfs.hpp"
 
 namespace pset::launch {
@@ -37,6 +36,16 @@ std::vector<OpenFile> open_files() {
   return files;
 }
 
+// The kernel prints an address as one or four words, each in this machine's order, and then a port.
+AnyIp address_in(const std::string& column) {
+  constexpr size_t kDigits = 8;
+  std::array<uint32_t, 4> words{};
+  const size_t count = std::min(column.find(':') / kDigits, words.size());
+  for (size_t word = 0; word < count; ++word)
+    words[word] = std::stoul(column.substr(word * kDigits, kDigits), nullptr, 16);
+  return AnyIp::from(count == 1 ? AF_INET : AF_INET6, words.data());
+}
+
 }  // namespace
 
 std::optional<std::string> find_locked_file() {
@@ -47,20 +56,20 @@ std::optional<std::string> find_locked_file() {
   return std::nullopt;
 }
 
-std::set<uint32_t> connected_addresses() {
+std::set<AnyIp> connected_addresses() {
   enum Column : uint8_t { kNear = 1, kFar = 2, kState = 3, kInode = 9 };
   std::set<std::string> targets;
   for (OpenFile& file : open_files()) targets.insert(std::move(file.target));
-  std::set<uint32_t> addresses;
-  std::istringstream table(contents_of("/proc/net/tcp"));
+  std::set<AnyIp> addresses;
+  std::istringstream table(contents_of("/proc/net/tcp") + contents_of("/proc/net/tcp6"));
   for (std::string line; std::getline(table, line);) {
     std::istringstream words(line);
     const std::vector<std::string> row(std::istream_iterator<std::string>(words), {});
     if (row.size() <= kInode || !targets.contains("socket:[" + row[kInode] + "]")) continue;
-    const auto number = [&](Column column) { return std::stoul(row[column], nullptr, 16); };
-    const uint32_t near = ntohl(number(kNear));
-    const uint32_t far = ntohl(number(kFar));
-    if (number(kState) == TCP_ESTABLISHED && near != far && !is_loopback(far))
+    const AnyIp near = address_in(row[kNear]);
+    const AnyIp far = address_in(row[kFar]);
+    if (std::stoul(row[kState], nullptr, 16) == TCP_ESTABLISHED && near != far &&
+        !far.is_loopback())
       addresses.insert({near, far});
   }
   return addresses;

@@ -1,7 +1,11 @@
-// MPICH 4.0 and Open MPI 4.1 drop what was under way on a connection that breaks, and then wait for
-// it for ever; so does Open MPI 5 during a handshake. Here they tell the launcher, which restarts
-// the world.
+// Most MPI libraries drop what was under way on a connection that breaks, and then wait for it for
+// ever, or abort as if the program had failed. Here they tell the launcher, which restarts the
+// world. A break counts only before MPI_Finalize, in which sound peers close their connections.
+#include "inject/mpi_fixes/broken_connections.hpp"
+
 #include <fcntl.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -36,9 +40,18 @@ struct EndpointParameters {
   void* argument;
 };
 
-void on_endpoint_error(void* /*argument*/, void* /*endpoint*/, signed char /*status*/) {
+// Whether an MPICH is known to set `is_finalizing` before any of its peers closes a connection.
+bool is_mpich_watched = false;
+
+void on_mpich_endpoint_error(void* /*argument*/, void* /*endpoint*/, signed char /*status*/) {
   if (!is_finalizing) report_break();
 }
+
+void on_new_mpich_endpoint_error(void* /*argument*/, void* /*endpoint*/, signed char /*status*/) {
+  if (is_mpich_watched && !is_finalizing) report_break();
+}
+
+bool is_open_mpi() { return open_mpi_constant("ompi_mpi_comm_world") != 0; }
 
 // Its peers close their connections only after a barrier, by when this says yes.
 bool has_open_mpi_finalized() {
@@ -54,6 +67,10 @@ void report_open_mpi_break(bool has_unsent) {
   if (has_unsent) report("cmd=pset_unsent\n");
 }
 
+void on_open_mpi_endpoint_error(void* /*argument*/, void* /*endpoint*/, signed char /*status*/) {
+  report_open_mpi_break(false);
+}
+
 bool has_unacknowledged(int socket) {
   int bytes = 0;
   return ::ioctl(socket, TIOCOUTQ, &bytes) != 0 || bytes > 0;
@@ -66,6 +83,10 @@ Transfer* const kReadv = reinterpret_cast<Transfer*>(::dlsym(RTLD_NEXT, "readv")
 Transfer* const kWritev = reinterpret_cast<Transfer*>(::dlsym(RTLD_NEXT, "writev"));
 auto* const kRecv =
     reinterpret_cast<ssize_t (*)(int, void*, size_t, int)>(::dlsym(RTLD_NEXT, "recv"));
+
+auto* const kSend = reinterpret_cast<decltype(&::send)>(::dlsym(RTLD_NEXT, "send"));
+auto* const kRecvmsg = reinterpret_cast<decltype(&::recvmsg)>(::dlsym(RTLD_NEXT, "recvmsg"));
+auto* const kSendmsg = reinterpret_cast<decltype(&::sendmsg)>(::dlsym(RTLD_NEXT, "sendmsg"));
 
 bool is_break(int error) {
   return error == ECONNRESET || error == ETIMEDOUT || error == EPIPE || error == EHOSTUNREACH ||
@@ -101,20 +122,71 @@ void check_handshake(const void* caller, int socket) {
   errno = error;
 }
 
+// When two ranks call each other at once, libfabric drops one connection, perhaps with a reset.
+// That one has carried at most a request and its answer.
+bool is_past_its_handshake(int socket) {
+  tcp_info facts{};
+  socklen_t size = sizeof facts;
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &facts, &size) == 0 &&
+         (facts.tcpi_data_segs_in > 1 || facts.tcpi_data_segs_out > 1 + facts.tcpi_total_retrans);
+}
+
+// libfabric closes a broken connection, and tells its caller nothing of what was lost on it.
+void check_libfabric(const void* caller, int socket, int error) {
+  if (is_break(error) && is_in(caller, "/libfabric.so") && is_past_its_handshake(socket) &&
+      (is_mpich_watched ? !is_finalizing : is_open_mpi() && !has_open_mpi_finalized()))
+    report_break();
+}
+
+ssize_t check_message(const void* caller, int socket, ssize_t count) {
+  if (count >= 0) return count;
+  const int error = errno;
+  check_libfabric(caller, socket, error);
+  errno = error;
+  return count;
+}
+
+// MPI_Finalize calls this for the attribute that was set first on MPI_COMM_SELF, and so after all
+// of the program's own.
+int await_finalizing_ranks(int /*group*/, int /*key*/, void* /*value*/, void* /*state*/) {
+  is_finalizing = true;
+  return from_mpi<int(int)>("PMPI_Barrier")(kMpichWorld);
+}
+
 }  // namespace
+
+void watch_mpich_connections() {
+  constexpr int kMpichSelf = 0x44000001;
+  using Delete = decltype(await_finalizing_ranks);
+  void* const own_function = from_mpi<void>("MPIR_Dup_fn");
+  auto* const create = from_mpi<int(void*, Delete*, int*, void*)>("PMPI_Comm_create_keyval");
+  auto* const set = from_mpi<int(int, int, void*)>("PMPI_Comm_set_attr");
+  if (is_mpich_watched || own_function == nullptr || is_old_mpich(own_function) ||
+      create == nullptr || set == nullptr || std::getenv("PSET_IN_PLACE") != nullptr)
+    return;
+  int key = 0;
+  is_mpich_watched = create(nullptr, await_finalizing_ranks, &key, nullptr) == 0 &&
+                     set(kMpichSelf, key, nullptr) == 0;
+}
 
 extern "C" [[gnu::visibility("default")]] signed char ucp_ep_create(
     void* worker, const EndpointParameters* parameters, void** endpoint) {
   const void* caller = __builtin_return_address(0);
   auto* const create = next_for<decltype(ucp_ep_create)>(caller, __func__);
-  if (!is_old_mpich(caller) || parameters->fields != EndpointParameters::kHasAddress) {
+  const bool is_open_mpis = is_in(caller, "/libmpi.so.40") || is_in(caller, "/mca_pml_ucx.so");
+  const bool is_new_mpichs = is_in(caller, "/libmpi.so.12");
+  if (!(is_open_mpis || is_new_mpichs || is_old_mpich(caller)) ||
+      parameters->fields != EndpointParameters::kHasAddress)
     return create(worker, parameters, endpoint);
-  }
   const EndpointParameters handled{parameters->fields | EndpointParameters::kHasHandler,
-                                   parameters->address, 0, on_endpoint_error, nullptr};
+                                   parameters->address, 0,
+                                   is_open_mpis    ? on_open_mpi_endpoint_error
+                                   : is_new_mpichs ? on_new_mpich_endpoint_error
+                                                   : on_mpich_endpoint_error,
+                                   nullptr};
   constexpr signed char kUnreachable = -6;
   const signed char status = create(worker, &handled, endpoint);
-  if (status == kUnreachable) report_break();  // MPICH aborts next
+  if (status == kUnreachable && is_old_mpich(caller)) report_break();  // MPICH aborts next
   return status;
 }
 
@@ -134,18 +206,36 @@ extern "C" [[gnu::visibility("default")]] ssize_t recv(int socket, void* bytes, 
   if (kRecv == nullptr) return ::recvfrom(socket, bytes, size, flags, nullptr, nullptr);
   const ssize_t count = kRecv(socket, bytes, size, flags);
   if (count < 0 && flags == 0) check_handshake(__builtin_return_address(0), socket);
-  return count;
+  return check_message(__builtin_return_address(0), socket, count);
 }
 
-// How Open MPI 4.1 learns that a call has failed before it could send its greeting.
+extern "C" [[gnu::visibility("default")]] ssize_t send(int socket, const void* bytes, size_t size,
+                                                       int flags) {
+  if (kSend == nullptr) return ::sendto(socket, bytes, size, flags, nullptr, 0);
+  return check_message(__builtin_return_address(0), socket, kSend(socket, bytes, size, flags));
+}
+
+extern "C" [[gnu::visibility("default")]] ssize_t recvmsg(int socket, msghdr* message, int flags) {
+  if (kRecvmsg == nullptr) return ::syscall(SYS_recvmsg, socket, message, flags);
+  return check_message(__builtin_return_address(0), socket, kRecvmsg(socket, message, flags));
+}
+
+extern "C" [[gnu::visibility("default")]] ssize_t sendmsg(int socket, const msghdr* message,
+                                                          int flags) {
+  if (kSendmsg == nullptr) return ::syscall(SYS_sendmsg, socket, message, flags);
+  return check_message(__builtin_return_address(0), socket, kSendmsg(socket, message, flags));
+}
+
+// How Open MPI 4.1 learns that a call has failed before it could send its greeting, and libfabric
+// that an idle connection has broken.
 extern "C" [[gnu::visibility("default")]] int getsockopt(int socket, int level, int name,
                                                          void* value, socklen_t* size) noexcept {
   const auto result = static_cast<int>(::syscall(SYS_getsockopt, socket, level, name, value, size));
-  if (result == 0 && level == SOL_SOCKET && name == SO_ERROR &&
-      is_in(__builtin_return_address(0), "/mca_btl_tcp.so") &&
-      is_break(*static_cast<const int*>(value))) {
-    report_open_mpi_break(true);
-  }
+  if (result != 0 || level != SOL_SOCKET || name != SO_ERROR) return result;
+  const void* const caller = __builtin_return_address(0);
+  const int error = *static_cast<const int*>(value);
+  if (is_break(error) && is_in(caller, "/mca_btl_tcp.so")) report_open_mpi_break(true);
+  check_libfabric(caller, socket, error);
   return result;
 }
 

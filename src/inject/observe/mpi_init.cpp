@@ -12,6 +12,7 @@
 #include "inject/common/elf_scan.hpp"
 #include "inject/common/interpose.hpp"
 #include "inject/common/report.hpp"
+#include "inject/mpi_fixes/broken_connections.hpp"
 #include "inject/observe/shell_errors.hpp"
 
 namespace pset::mend {
@@ -109,18 +110,22 @@ void note_exit(int status) {
 }
 
 // 0 if the library has none of the three known binary interfaces.
-int world_size() {
-  constexpr uintptr_t kMpichWorld = 0x44000000;
+uintptr_t world_handle() {
   constexpr uintptr_t kStandardWorld = 0x101;
   uintptr_t world = open_mpi_constant("ompi_mpi_comm_world");
   if (world == 0 && from_mpi<void>("MPIR_Dup_fn") != nullptr) world = kMpichWorld;
   int major = 0;
   int minor = 0;
   if (auto* ask = from_mpi<int(int*, int*)>("PMPI_Abi_get_version")) ask(&major, &minor);
-  if (major > 0) world = kStandardWorld;
+  return major > 0 ? kStandardWorld : world;
+}
+
+void check_world() {
+  const uintptr_t world = world_handle();
   int size = 0;
   if (world != 0) from_mpi<int(uintptr_t, int*)>("PMPI_Comm_size")(world, &size);
-  return size;
+  if (size != 0) refuse_wrong_world(size);
+  if (size > 1 && world == kMpichWorld) watch_mpich_connections();
 }
 
 // The function that `caller` would have had without us. It may be a serial stand-in's.
@@ -152,8 +157,7 @@ int init(const void* caller, const char* name, Arguments... arguments) {
   if (!has_glibc() || !is_of_real_mpi(reinterpret_cast<void*>(real))) return real(arguments...);
   greet();
   const int error = real(arguments...);
-  if (const int size = error == 0 && launcher().world_size != 0 ? world_size() : 0)
-    refuse_wrong_world(size);
+  if (error == 0 && launcher().world_size != 0) check_world();
   return error;
 }
 

@@ -198,10 +198,7 @@ void WireUp::handle(Speaker speaker, const ProtocolEvent& event) {
       Overloaded{
           [&](RankInitialized first) {
             progress_[position_of(first.rank)].stage = Stage::kInitialized;
-            if (speaker_ == Speaker::kNone) {
-              speaker_ = speaker;
-              events_.emplace_back(MpiBegan{});
-            }
+            if (speaker_ == Speaker::kNone) speaker_ = speaker;
             if (speaker_ != speaker) report(Kind::kOtherMpi, first.rank);
             check_not_alone(position_of(first.rank));
             if (speaker == Speaker::kPmix) on_pmix_init(position_of(first.rank));

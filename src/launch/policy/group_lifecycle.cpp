@@ -111,7 +111,6 @@ void Machine::on(Met& met) {
   ending_ = {.kind = Kind::kFinished};
   excused_.reset();
   spent_.clear();
-  uses_network_ = false;
   lost_files_ = false;
   lost_touch_ = winding_down_ = false;
   doubtful_until_ = {};
@@ -186,8 +185,6 @@ void Machine::on(const RankFailed& failed) {
        failed.ago + (clocks_.now - failed.as_of.value_or(clocks_.now)));
 }
 
-void Machine::on(MpiBegan /*began*/) { uses_network_ = world_.local.size() < world_.nodes.size(); }
-
 void Machine::on(Flapped /*flapped*/) { unsettled_until_ = clocks_.now + kAftermath; }
 
 void Machine::on(const LockHeld& lock) {
@@ -256,7 +253,7 @@ void Machine::follow_lease() {
   unleased_for_ = stalled_for_ = {};
   if (phase_ == Phase::kRunning && held_until_) release_ranks();
   if (phase_ != Phase::kStopped || !confirmed_) return;
-  if (std::exchange(lost_touch_, false) && uses_network_)
+  if (std::exchange(lost_touch_, false) && uses_network())
     doubtful_until_ = clocks_.now + kAftermath;
   continue_ranks();
 }
@@ -373,7 +370,7 @@ void Machine::note(Ending ending, Duration ago) {
   const Time then = std::max(clocks_.now - ago, Time());
   // Whatever happens in an outage, or just after it, may have happened because of that.
   if ((phase_ == Phase::kStopped && lost_touch_) || then < doubtful_until_ ||
-      (uses_network_ && then < unsettled_until_)) {
+      (uses_network() && then < unsettled_until_)) {
     if (!excused_ && (ending.is_failure() || ending.is_crash())) excused_ = ending;
     ending.kind = Kind::kOutOfTouch;
   }

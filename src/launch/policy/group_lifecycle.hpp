@@ -60,9 +60,6 @@ struct RankFailed {
   bool at_start = false;      // of a PMIx server: it never worked
 };
 
-// A rank has called MPI_Init.
-struct MpiBegan {};
-
 // An interface or a route that the ranks may need has gone or come.
 struct Flapped {};
 
@@ -127,9 +124,9 @@ struct Tick {
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
-using Event = std::variant<Met, RankExited, RankFailed, MpiBegan, Flapped, RanksGone, Checked,
-                           Confirmed, JobEnded, Unfit, Signalled, Tick, FilesRemoved,
-                           CheckpointKept, LockHeld, MustStay, WindDown, PeersGone>;
+using Event = std::variant<Met, RankExited, RankFailed, Flapped, RanksGone, Checked, Confirmed,
+                           JobEnded, Unfit, Signalled, Tick, FilesRemoved, CheckpointKept, LockHeld,
+                           MustStay, WindDown, PeersGone>;
 
 // ---- Effects ----
 
@@ -258,7 +255,8 @@ class Machine {
   void on(Met& met);
   void on(const RankExited& exited);
   void on(const RankFailed& failed);
-  void on(MpiBegan);
+  // Its ranks may have connections to other nodes, with MPI or without.
+  [[nodiscard]] bool uses_network() const { return world_.local.size() < world_.nodes.size(); }
   void on(Flapped);
   void on(const LockHeld& lock);
   void on(FilesRemoved);
@@ -312,7 +310,6 @@ class Machine {
   Ending ending_;                  // the weightiest that this world has had here
   std::optional<Ending> excused_;  // a failure of that world that was put down to an outage
   std::set<uint32_t> spent_;       // its ranks that have aborted, or lost a connection
-  bool uses_network_ = false;      // its ranks have MPI connections to other nodes
   bool lost_files_ = false;        // in /dev/shm
   bool job_held_ = false;
   bool kept_ = false;               // a checkpoint in memory, since the last meeting

@@ -21,10 +21,14 @@ from test_shortage import ran_in_own_network
 NETWORKS = ("ip link add fast up type ifb && ip addr add 10.0.0.1/24 dev fast && "
             "ip addr add 10.0.0.2/24 dev fast && ip link add idle up type ifb && "
             "ip addr add 10.9.0.1/24 dev idle")
+V6_NETWORK = ("ip link add six up type ifb && ip addr add fd00::1/64 dev six nodad && "
+              "ip addr add fd00::2/64 dev six nodad")
+V4_ENDS, V6_ENDS = ("10.0.0.1", "10.0.0.2"), ("fd00::1", "fd00::2")
 CONNECTED = """import os, socket, sys
-link = socket.create_connection(("10.0.0.1", 5000), source_address=("10.0.0.2", 0))
+if os.environ["PSET_RESTARTS"] != "0": sys.exit(0)
+link = socket.create_connection((sys.argv[1], 5000), source_address=(sys.argv[2], 0))
 link.set_inheritable(True)
-os.execvp(sys.argv[1], sys.argv[1:])"""
+os.execvp(sys.argv[3], sys.argv[3:])"""
 FAILS_ONCE = f"""[ $PSET_RESTARTS = 0 ] || exit 0
 {PMI_INIT}; trap "echo served" URG; echo began
 until [ -e fail ]; do sleep 0.05; done; exit 14"""
@@ -42,11 +46,30 @@ until [ -e fail ]; do sleep 0.05; done; exit 14"""
     ids=["route", "unseen", "used", "unused", "other-route", "wider-route", "unconnected"])
 def test_a_flap_excuses_a_failure_if_it_may_have_hit_the_ranks(make_cluster, request, flap,
                                                                is_connected, status):
-    if ran_in_own_network(request, NETWORKS):
-        return
-    with socket.create_server(("10.0.0.1", 5000)):
-        wrapper = [sys.executable, "-c", CONNECTED] if is_connected else []
-        nodes = Nodes(make_cluster(), 2).begin().launch_all(*wrapper, "bash", "-c", FAILS_ONCE)
+    if not ran_in_own_network(request, NETWORKS):
+        assert status_after_a_flap(make_cluster(), flap, V4_ENDS if is_connected else ()) == status
+
+
+def test_a_flap_excuses_the_failure_of_ranks_without_mpi(make_cluster, request):
+    if not ran_in_own_network(request, NETWORKS):
+        script = FAILS_ONCE.replace(PMI_INIT, ":")
+        assert status_after_a_flap(make_cluster(), "link set fast down", V4_ENDS, script) == 0
+
+
+@pytest.mark.parametrize("flap, status", [
+    ("link set six down", 0), ("route del fd00::/64 dev six", 0),
+    ("link set fast down", 14), ("route add fd08::/64 dev six", 14),
+    ("route add ::/0 dev six", 14)], ids=["link", "route", "unused", "other-route", "wider-route"])
+def test_a_flap_of_ipv6_excuses_a_failure_likewise(make_cluster, request, flap, status):
+    if not ran_in_own_network(request, f"{NETWORKS} && {V6_NETWORK}"):
+        assert status_after_a_flap(make_cluster(), flap, V6_ENDS) == status
+
+
+def status_after_a_flap(cluster, flap, ends, script=FAILS_ONCE):
+    family = socket.AF_INET6 if ends == V6_ENDS else socket.AF_INET
+    with socket.create_server(((ends or V4_ENDS)[0], 5000), family=family):
+        wrapper = [sys.executable, "-c", CONNECTED, *ends] if ends else []
+        nodes = Nodes(cluster, 2).begin().launch_all(*wrapper, "bash", "-c", script)
         nodes.await_words("began", 2)
         for launcher in nodes.launchers.values():
             launcher.send_signal(signal.SIGSTOP)
@@ -56,7 +79,7 @@ def test_a_flap_excuses_a_failure_if_it_may_have_hit_the_ranks(make_cluster, req
         nodes.pset("signal", "URG")
         nodes.await_words("served", 2)
         (nodes.folder / "fail").touch()
-        assert nodes.status_of(1) == status
+        return nodes.status_of(1)
 
 
 @pytest.mark.parametrize("failing", [0, 1])

@@ -61,7 +61,6 @@ TEST_F(MachineTest, ALeaseThatIsRunningOutIsLookedAtBeforeItsEnd) {
 
 TEST_F(MachineTest, ABriefStopNeedsNoMajorityAndExcusesNoFailure) {
   begin();
-  step(MpiBegan{});
   leased_until_ = clocks_.now;
   EXPECT_EQ(run_for(400ms), "");
   EXPECT_TRUE(machine_.holds_up_ranks());
@@ -106,7 +105,6 @@ TEST_F(MachineTest, ANodeThatNeverGetsItsLeaseBackLeaves) {
 
 TEST_F(MachineTest, AWorldWithConnectionsGoesOnAfterAnOutage) {
   begin();
-  step(MpiBegan{});
   EXPECT_EQ(lose_lease(), "STOP confirm");
   EXPECT_EQ(step(Checked{PSET_STATE_OUT_OF_TOUCH}), "");
   EXPECT_EQ(run_for(1min), "");
@@ -138,7 +136,6 @@ TEST_F(MachineTest, AShortSleepOfTheLauncherHidesNoOtherNodesCause) {
 TEST_F(MachineTest, AFailureJustAfterAnOutageIsExcusedButNotForEver) {
   begin();
   const auto fail_after = [&](Duration time) {
-    step(MpiBegan{});
     lose_touch();
     EXPECT_EQ(step(Confirmed{}), "CONT");
     run_for(time);
@@ -195,7 +192,6 @@ TEST_F(MachineTest, AFailureJustAfterAnInterfaceHasGoneDownIsExcused) {
   begin();
   const auto fail_after = [&](Duration time) {
     step(Flapped{});
-    step(MpiBegan{});
     run_for(time);
     end_with(RankFailed{Kind::kAborted, 2, 14});
     return meet(brought_);
