@@ -121,6 +121,9 @@ std::vector<RankExit> Tasks::serve() {
     await_programs(task, left);
     // The program's parent may be among the leftovers, and reap it late.
     if (task.phase == Phase::kLingering && task.exit.status == 0) adopt_failure(task);
+    // A command that we have killed ourselves has not failed.
+    if (task.phase == Phase::kLingering && !task.leftovers.has_killed())
+      task.gap = exits_.gap_in(task.number);
     if (task.phase == Phase::kLingering && left.empty() && !options_.trust_wrapper) {
       adopt_vanishing(task);
       demand_evidence(task);

@@ -78,6 +78,7 @@ class Tasks {
     Exit exit;
     bool is_spare = false;
     std::string_view fate;        // what to say in place of `exit`, if that is not a real one
+    std::string gap;              // as ProgramExits::gap_in() gives it
     bool is_judged = false;       // it is settled whether the exit counts
     bool knows_programs = false;  // the daemon has named them since the exit
     Duration blind_for{};         // we could not look for its leftovers

@@ -63,10 +63,10 @@ void Tasks::adopt_vanishing(Task& task) const {
 }
 
 void Tasks::demand_evidence(Task& task) const {
-  const std::string gap = exits_.gap_in(task.number);
-  if (gap.empty() || task.exit.status != 0 || task.stopped_by != 0 || !task.rank().programs.empty())
+  if (task.gap.empty() || task.exit.status != 0 || task.stopped_by != 0 ||
+      !task.rank().programs.empty())
     return;
-  progress(fmt::format("{}: nothing loaded libpset, and {}", name_of(task.rank()), gap));
+  progress(fmt::format("{}: nothing loaded libpset, and {}", name_of(task.rank()), task.gap));
   task.exit.status = kResultsLost;
   task.fate = "exited with no sign of its program's success";
   task.is_judged = false;

@@ -69,6 +69,11 @@ def test_a_trusted_wrapper_judges_its_own_commands(run, mode):
     assert done.returncode == 0 and done.stdout.startswith("none\n")
 
 
+@as_rank_and_task
+def test_a_leftover_that_the_user_gives_up_has_not_failed(run, mode):
+    assert run(*mode, "--linger=0", "--", "sh", "-c", "sleep 600 &").returncode == 0
+
+
 WORKERS = """import multiprocessing, subprocess
 with multiprocessing.get_context("fork").Pool(2) as pool: pool.map(abs, [1, 2])
 try: subprocess.call("no-such-tool")

@@ -287,7 +287,8 @@ def test_progress_marks_show_while_they_keep_coming(start_world):
 
 def test_a_stall_amid_a_flood_of_output_splits_no_line(start_world):
     # Rank 1's line comes while rank 0 stands still in the middle of its own.
-    world = start_world("--nodes", 1, layout=ONE_RANK.replace('"0"', '"0-1"'), script="""
+    world = start_world("--nodes", 1, "--trust-wrapper", layout=ONE_RANK.replace('"0"', '"0-1"'),
+                        script="""
         if [ $PSET_WORLD_RANK = 0 ]; then
           printf %04000d 0; sleep 0.3; touch stalled
           until grep -q between output; do sleep 0.01; done; echo
