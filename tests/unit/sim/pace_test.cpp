@@ -38,6 +38,7 @@ TEST_F(QuietJob, RepairsOfTwoSetsShareOneEntryWithBothOutcomes) {
   crash_in(1);
   stage_.run_for(4ms);
   ASSERT_EQ(entries(), before);
+  EXPECT_EQ(ranks_[0]->check(first(1)), PSET_STATE_CHANGED);  // Its node has heard both alarms.
   calls.push_back(rebuild(0, 0));
   stage_.run_for(2ms);
   calls.push_back(rebuild(2, 1));
@@ -94,6 +95,8 @@ TEST_F(BusyJob, MeetingsAndCommitsShareOneEntryWithTheNextBeat) {
 
 TEST_F(BusyJob, CommitsThatShareAnEntryAreAllKept) {
   for (const Pending& done : {commit(0, 7), commit(1, 8)}) stage_.finish(done);
+  // The next coordinator knows of them only from the log.
+  stage_.kill_daemon(stage_.coordinator());
   EXPECT_EQ(stage_.finish(meet(0)).value, 7);
   EXPECT_EQ(stage_.finish(meet(1)).value, 8);
 }
