@@ -157,6 +157,8 @@ Time Desk::deadline() const {
 }
 
 void Desk::absorb(const Applied& applied) {
+  // A term's first entry makes any standing alarm void, and so concerns all who have heard that.
+  if (has_audience_ && applied.entry->term != mark_.term) followers_.wake_all();
   mark_ = mark_of(*applied.entry);
   if (has_audience_ && !applied.entry->batch.empty())
     followers_.note(applied.batch, residents_.live());
