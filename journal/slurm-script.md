@@ -55,13 +55,28 @@ machine was busy throughout.
 | Option | Why not, or why |
 | --- | --- |
 | `srun --output` to a file for each node | The job's own output file would be empty, or the script would poll thousands of files to fill it. Tasks that share a file also mix their lines |
-| **A `tee` beside each task, into a file for each node** | Chosen. The usual output is as before, at the price of storing it twice. A task epilog waits for the `tee`, since Slurm kills what a task leaves |
+| **A `tee` beside each task, into a file for each node** | Chosen at first. The usual output is as before, at the price of storing it twice. A task epilog waits for the `tee`, since Slurm kills what a task leaves |
 
 Input had the same path, and never arrived, since bash gives a background `srun` none. The script copies it to the shared folder, where
 nodes that are added later find it too.
 
 A job that ends without its first node shows as CANCELLED, because only the batch script can give Slurm a status. A requeue just to
 exit with it would queue for the whole allocation again.
+
+## Output that bypasses `srun`
+
+That design still sent a copy through `srun`. If its connection to one node breaks, `srun` kills the step on all nodes, in spite of `--no-kill`. Keepalive breaks it after a power cut.
+The tests missed this, since their lost nodes closed their sockets. A step whose output goes to files is not killed. These choices were argued, not timed.
+
+| Option | Why not, or why |
+| --- | --- |
+| Requeue after such an abort | It gives up a job that has spares |
+| Every node appends to the job's output file | Appends from several clients of NFS overwrite each other |
+| A third step that carries the output, and is started again | It can't start while a dead node is in the job, and it must know what it has sent |
+| `tail -F` on the first node | It holds a descriptor for each node, and mixes lines that are half written |
+| **The script reads what is new in each node's file** | Chosen. It opens at most 200 files a second, so output lags by 13 s on 2,550 nodes |
+
+No rank can now wait for a silent `srun`. So the code that looked for blocked copiers is gone, with its guess at the kernel's name for a full pipe.
 
 ## Signals twice
 

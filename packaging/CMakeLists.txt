@@ -14,6 +14,8 @@ function(install_pkgconfig name)
 endfunction()
 
 install(TARGETS psetd pset_command)
+# sbatch looks for a script on PATH.
+install(PROGRAMS ${PROJECT_SOURCE_DIR}/examples/slurm/job.sbatch TYPE BIN RENAME pset.sbatch)
 install(TARGETS pset-preload pset-exits LIBRARY DESTINATION ${CMAKE_INSTALL_BINDIR})
 cmake_path(SET pmi_dir NORMALIZE ${CMAKE_INSTALL_BINDIR}/../lib/pset/pmi)  # where pset looks
 install(DIRECTORY $<TARGET_FILE_DIR:pset-pmi>/ DESTINATION ${pmi_dir})

@@ -1,8 +1,9 @@
 #!/bin/bash
 # Runs a program under pset, and exits with the job's status. docs/cluster.md explains each part.
 #
-#   sbatch --nodes 5 --ntasks-per-node 4 job.sbatch [--mpi] LAYOUT PROGRAM [ARGUMENT...]
+#   sbatch --nodes 5 --ntasks-per-node 4 pset.sbatch [--mpi] LAYOUT PROGRAM [ARGUMENT...]
 #
+# It is installed under that name, beside pset, and sbatch finds it on PATH.
 # With a running job's folder pset-JOB.RESTARTS in place of LAYOUT, it adds its nodes to that job.
 #
 #SBATCH --no-kill
@@ -20,27 +21,14 @@ launcher() { # the node's first task runs all of its ranks; it is for Slurm to k
 
 task() { become task --grace 24h "$@"; }
 
-become() { # srun dies with the first node, so the input and a copy of the output bypass it
-  exec pset "$@" <"$first/input" > >(copy_output) 2> >(copy_output >&2)
+become() { # the streams bypass srun, which kills the whole step if one node's connection breaks
+  exec pset "$@" <"$first/input" > >(copy_output output) 2> >(copy_output "$errors")
 }
 
-copy_output() {
+copy_output() { # by whole lines, since a node's tasks share the file. A full disk kills no task
   ignore_signals
-  exec -a "$copier" tee --output-error=warn-nopipe --append "$shared/output-$SLURMD_NODENAME.log" \
-    > >(exec -a "$copier" cat -)
-}
-
-unblock_output() { # Slurm would hold up every writer for an srun that is gone without a word
-  local pid now before=()
-  while sleep 10 && [[ -e /proc/$$ ]]; do
-    [[ -e $shared/first-node-lost || -e $shared/first-node-silent ]] || continue
-    for pid in $(pgrep --euid "$EUID" --full "^${copier%-*}-[0-9]+ -$"); do
-      # A silent one may come back, so it keeps the output that it does not hold up.
-      now=$(grep -qs pipe_write "/proc/$pid/wchan" && grep -s wchar "/proc/$pid/io") || true
-      if [[ -e $shared/first-node-lost || ($now && $now == "${before[pid]-}") ]]; then kill -KILL "$pid" || true; fi
-      before[pid]=$now
-    done
-  done
+  (LC_ALL=C exec -a "$copier" grep --text --line-buffered '' >>"$shared/$1-$SLURMD_NODENAME.log") ||
+    exec cat >/dev/null
 }
 
 drain() { # after a task; Slurm then kills what it has left
@@ -49,7 +37,6 @@ drain() { # after a task; Slurm then kills what it has left
 
 daemon() {
   has_disk || exit 2
-  unblock_output &
   if [[ ${adding-} ]] && is_keeper; then retire_in_time & end_with_first_job & fi
   while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do :; done &
   for _ in {1..5}; do # again, if a signal killed it
@@ -60,12 +47,12 @@ daemon() {
   done
   [[ $SLURMD_NODENAME != "$home" ]] || touch "$shared/first-daemon-gone" || true
   if ! is_keeper; then
-    if stands_in && save; then choose || true; fi
+    if stands_in; then save || true; fi
     clean_up
     return
   fi
   kill -KILL $! 2>/dev/null || true
-  if save; then choose || true; fi
+  save || true
   trap - TERM
   while watch; do sleep 10; done # the script may be lost, and then nothing else would end this job
   clean_up # Slurm's SIGKILL may be due, and it spares no epilog that has begun before
@@ -79,18 +66,13 @@ watch() { # stands in for a script that has lost its node or its daemon; fails o
     stand_in
   elif [[ -e $shared/first-daemon-gone && ! ${adding-} ]]; then
     follow # the script hears of an end, but can't see a stall
-    [[ $end ]] || ((status != 1 && status != 75)) ||
+    [[ $end ]] || { ! is_failing_unended && ((status != 75)); } ||
       pset end --status "$status" --reason 'it has stalled' &>/dev/null ||
       (end_in "$PSET_DIR" || end_in "$shared") || give_back
-  elif pset status --json 2>/dev/null | grep -qE "\"(absent|stragglers)\":\[[^]]*\"$home\""; then
-    touch "$shared/first-node-silent" || true
-  elif [[ $SLURMD_NODENAME != "$home" ]]; then
-    rm -f "$shared/first-node-silent" || true
   fi
 }
 
 stand_in() {
-  touch "$shared/first-node-lost" || true
   await_end --stall 2s --timeout 5s 2>/dev/null
   has_started || [[ $end ]] || status=75
   if [[ ! $end && ! -S $PSET_DIR/admin.sock ]]; then # only a node with a daemon can see a stall
@@ -100,7 +82,7 @@ stand_in() {
   if [[ ! $end ]] && ((status != 75)); then # it goes on without that node
     touch "$shared/ran-on" || true
     follow
-    [[ $end ]] || ((status == 1)) || status=75
+    [[ $end ]] || is_failing_unended || status=75
   fi
   ((status)) || [[ ${adding-} || ! -e $shared/ran-on ]] || echo "$end" >"$shared/succeeded"
   if [[ $end ]] || was_ended; then
@@ -112,7 +94,7 @@ stand_in() {
 follow() { # until the end or a stall, and retires the nodes that Slurm takes away
   local gone retired='' judge=
   while [[ -e /proc/$$ ]] && look; do
-    ! is_lost "$home" || touch "$shared"/{first-node-lost,ran-on} || true
+    ! is_lost "$home" || touch "$shared/ran-on" || true
     gone=$([[ $nodes ]] && cut -d ' ' -f 1 "$shared/hosts" | grep -vxF "$nodes") || true
     [[ $gone == "$retired" ]] || ! retire "$gone" || retired=$gone
     retire_departed
@@ -162,13 +144,13 @@ answer_shutdown() { # SIGKILL may be near, so it waits for no saved log: the nex
   rm -f "$shared/shut-down"
 }
 
-is_writing_results() { timeout --foreground -s KILL 0.5 pset log --all --json 2>&1 | grep -qE "$provisional_end"; }
+is_writing_results() { timeout --foreground -s KILL 0.5 pset status --is ending 2>/dev/null; }
 
 ended_in_spite_of_shutdown() { # that earlier run; sets `end` and `status`
-  local shared=$1 PSET_DIR=$1 PSET_JOB=${1##*pset-}
-  export PSET_JOB
+  local shared=$1 PSET_DIR=$1 PSET_JOB
+  read -r PSET_JOB <"$shared/name" && export PSET_JOB || return
   if end_in "$shared"; then # an end by exits is the shutdown's own work
-    ((status != 75)) && [[ $end != *": every process has exited" && $end != *": only idle spares are left" ]]
+    ((status != 75)) && ! pset status --dir "$shared" --is ended-by-exits
   else
     end="the job was ended, and was shut down before it had its status" status=1
     was_ended
@@ -188,8 +170,8 @@ look() { # sets `nodes` to those that Slurm has left to this job, if it answers;
   nodes=$(scontrol show hostnames "$(awk '{ print $3 }' <<<"$now" | paste -sd ,)") || true
 }
 
-was_set_down() { # the first node, alive. Slurm then kills the script, and fails the job for that
-  is_ending_for JobLaunchFailure && [[ $(scontrol show node "$home") == *" State=DOWN"* ]]
+was_set_down() { # the first node, alive. Slurm then kills the script, for a reason that 23.02 renamed
+  is_ending_for JobLaunchFailure RaisedSignal:9 && [[ $(scontrol show node "$home") == *" State=DOWN"* ]]
 }
 
 end_with_first_job() { # added nodes may be a majority, and go on with a job that Slurm has stopped
@@ -259,30 +241,13 @@ epilog() { # after the daemon, however that ends
 clean_up() {
   is_ours 2>/dev/null || return 0
   readlink -z "$PSET_DIR"/launch-* | xargs -0 rm -rf || true
-  if ! is_keeper || save; then rm -rf "$PSET_DIR"; fi
-  choose || true
+  if ! is_keeper || save --quick; then rm -rf "$PSET_DIR"; fi
+  PSET_DIR=$shared/saved.$SLURMD_NODENAME save || true # Slurm may not leave time to compare long logs
 }
 
 save() {
-  local copy=$shared/saved.$SLURMD_NODENAME
-  is_ours && [[ -e $PSET_DIR/log ]] && ! cmp -s {"$PSET_DIR","$copy"}/log || return 0
-  mkdir -p "$copy" && cp -p "$PSET_DIR/log" "$copy/new" &&
-    find "$PSET_DIR" -maxdepth 1 -name archive -exec cp -pt "$copy" {} + &&
-    mv "$copy"/{new,log}
-}
-
-choose() ( # a log and its archive go together, so one link picks both
-  cd "$shared" && [[ -e saved.$SLURMD_NODENAME/log ]] || return
-  ln -sf saved/{log,archive} .
-  ln -sT "saved.$SLURMD_NODENAME" saved 2>/dev/null || true # Slurm may not leave time to read long logs
-  # Other nodes choose at the same time, so whoever moves the link looks again.
-  until best=$(longest_history) && [[ saved -ef $best ]]; do ln -sfn "$best" saved || return; done
-)
-
-longest_history() {
-  for log in saved.*/log; do
-    echo "${log%/*} $(pset log --dir "${log%/*}" --all --last 1 --json 2>/dev/null | grep -oP '"index":\K\d+')"
-  done | sort --key 2n | awk 'END { print $1 }'
+  [[ -e $PSET_DIR/log ]] && is_ours || return 0
+  pset save-log --as "$SLURMD_NODENAME" "$@" "$shared" >/dev/null
 }
 
 stands_in() { # one more node saves a log that has the end, in case no keeper's disk took that
@@ -291,6 +256,8 @@ stands_in() { # one more node saves a log that has the end, in case no keeper's 
 }
 
 has_disk() {
+  [[ -d ${PSET_TMPDIR:-/tmp} && -w ${PSET_TMPDIR:-/tmp} ]] ||
+    ! echo "${PSET_TMPDIR:-/tmp} on $SLURMD_NODENAME is no folder that this job can write in." >&2 || return
   [[ ${PSET_TMPDIR-} || ! $(stat --file-system --format %T /tmp) =~ ^(tmpfs|ramfs)$ ]] && return
   echo "/tmp on $SLURMD_NODENAME is in memory, where a power cut would lose the job's log. Set" \
     "PSET_TMPDIR to a folder on each node's own disk, or to /tmp to accept that." >&2
@@ -305,15 +272,16 @@ end_in() { # whether the job has ended; sets `end` to the line that says so, and
 was_ended() { # whether any log at hand has an end, even a provisional one
   local folder
   for folder in "$PSET_DIR" "$shared"/saved.*; do
-    pset log --dir "$folder" --all --json 2>&1 || true
-  done | grep -qE "\"kind\":\"end\"|$provisional_end"
+    ! pset status --dir "$folder" --is ending,ended 2>/dev/null || return 0
+  done
+  return 1
 }
 
 await_end() { # as end_in; the arguments are for pset wait
   local given_up
   if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
   end=$(pset wait "$@") && status=0 || status=$?
-  if [[ ! $end && ! -S $PSET_DIR/admin.sock ]] && ((status == 1)); then
+  if [[ ! $end && ! -S $PSET_DIR/admin.sock ]] && is_failing_unended; then
     await_slurm
     if [[ -d $PSET_DIR ]]; then end=$(pset wait "$@") && status=0 || status=$?; fi
   fi
@@ -333,7 +301,8 @@ regains_quorum() { # then the stall was this node's own, and the job may have go
 }
 
 await_slurm() { until squeue --jobs "$job" &>/dev/null; do sleep 5; done; } # this node may be cut off
-lacks_quorum() { pset status --json 2>/dev/null | grep -q '"state":"no quorum"'; }
+lacks_quorum() { pset status --is no-quorum 2>/dev/null; }
+is_failing_unended() { ((status == 1 || status == 125)); } # of pset wait: all have left, or it can't tell
 ignore_signals() { trap '' TERM HUP INT USR1 USR2 XCPU ALRM; } # to stay as long as the program
 has_started() { while read -r node _; do [[ -e $shared/output-$node.log ]] || return; done <"$shared/hosts"; }
 have_exited() { [[ $(squeue --noheader --steps --jobs "$job" --format %j | grep -xE 'daemon|task|launcher' | sort -u) == daemon ]]; }
@@ -342,12 +311,11 @@ may_requeue() { ((restarts < ${PSET_REQUEUES:-5})); }
 goes_again() { ((status == 75)) && may_requeue && { [[ ${end-} ]] || ! was_ended; }; }
 is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
 is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
-is_ending_for() { [[ $(squeue --noheader --jobs "$job" --format %r) == "$1"* ]]; }
+is_ending_for() { [[ $(squeue --noheader --jobs "$job" --format %r) =~ ^($(IFS='|' && echo "$*")) ]]; }
 is_lost() { [[ $nodes ]] && ! grep -qxF "$1" <<<"$nodes"; }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
 is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link
 
-provisional_end='"why":"the job was ended,|^pset: .*; one of them ends the job'
 role=${0##*/} copier=pset-output-${SLURM_JOB_ID-}-${SLURM_PROCID-}
 case $role in launcher | task) "$role" "$@"; exit ;; esac
 ignore_signals
@@ -355,6 +323,37 @@ unset "${!SQUEUE_@}" "${!SCANCEL_@}" # the user's filters would hide this job
 case $role in drain | daemon | epilog) "$role"; exit ;; esac
 
 # ---- On the first node ----
+
+relay_output() { # from the nodes' files to the job's own: now and then, at each line of input, and a last time
+  local -A sent
+  local word='' pause=$((200 + 5 * count)) # in milliseconds, so that it opens at most 200 files a second
+  cd "$shared"
+  until [[ $word == last ]]; do
+    read -rt "${pause%???}.${pause: -3}" word || (($? > 128)) || word=last
+    relay output || true
+    relay errors >&2 || true
+  done
+}
+
+relay() {
+  local size file from
+  while read -r size file; do
+    from=${sent[$file]-0}
+    [[ $file != total && $size -gt $from ]] || continue
+    # A line that is still being written waits for its end.
+    [[ $word == last ]] || size=$((size + 1 - $({ read_news; echo; } | tail --lines 1 | wc --bytes)))
+    read_news
+    sent[$file]=$size
+  done < <(find . -maxdepth 1 -name "$1-*.log" -print0 | wc --bytes --files0-from=-)
+}
+
+read_news() { dd if="$file" iflag=skip_bytes,count_bytes skip="$from" count=$((size - from)) bs=1M status=none; }
+
+is_slurm_recent() { # before 22.05 --overlap shares no memory or GPUs, so the program's step would never start
+  [[ $(srun --version) =~ ([0-9]+)\.([0-9]+) ]] && ((10#${BASH_REMATCH[1]}${BASH_REMATCH[2]} < 2205)) || return 0
+  echo "pset needs Slurm 22.05 or later, and this is ${BASH_REMATCH[0]}." >&2
+  return 1
+}
 
 # Slurm sets these variables only where they apply, so they may be of the job that submitted this one.
 facts=$(scontrol --oneliner show job "$SLURM_JOB_ID" | grep "^JobId=$SLURM_JOB_ID ") || true
@@ -366,6 +365,8 @@ fi
 [[ ${SLURM_JOB_ID_HET_GROUP_0-} == "$SLURM_JOB_ID" ]] || unset SLURM_HET_SIZE SLURM_JOB_ID_HET_GROUP_0
 unset PSET_{JOB_ID,LAUNCH,SUPERVISED,WORLD_RANK} {PSET,OMPI_COMM_WORLD,PMIX,PMI}_RANK adding
 has_disk || exit 2
+is_slurm_recent || exit 2
+export SLURM_OOM_KILL_STEP=0 # or a site's OOMKillStep would let one rank's lack of memory kill every launcher
 
 export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID
 [[ ! ${SLURM_ARRAY_JOB_ID-} ]] || job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID # not the whole array
@@ -379,10 +380,12 @@ for ((earlier = 0; earlier < restarts; earlier++)); do
   fi
   [[ ! -e $folder/jobs ]] || cancel_added_jobs "$folder/jobs"
 done
-export PSET_JOB=$SLURM_JOB_ID.$restarts
-export PSET_DIR shared=$PWD/pset-$PSET_JOB first=$PWD/pset-$PSET_JOB keepers
+run=$SLURM_JOB_ID.$restarts
+export PSET_JOB PSET_DIR shared=$PWD/pset-$run first=$PWD/pset-$run keepers errors=errors
+[[ ! /dev/stdout -ef /dev/stderr ]] || errors=output
 mkdir -m 700 "$shared"
-PSET_DIR=$(mktemp -d "${PSET_TMPDIR:-/tmp}/pset-$PSET_JOB.XXXXXXXXXX") # a name that no other user can take first
+# No other user can take that name first. Each daemon makes the folder, and its epilog removes it.
+PSET_DIR=$(mktemp --dry-run "${PSET_TMPDIR:-/tmp}/pset-$run.XXXXXXXXXX")
 ln -s "$PSET_DIR" "$shared/local"
 for role in launcher task drain daemon epilog; do install -m 700 "$0" "$shared/$role"; done
 cat >"$shared/input"
@@ -395,13 +398,16 @@ fi
 [[ ! -d $1 ]] || first=$(realpath "$1")
 echo "$job $restarts $shared" >>"$first/jobs"
 if [[ -d $1 ]]; then # the tasks of another launch are spares
-  export PSET_JOB=${first##*/pset-} PSET_LAUNCH=$SLURM_JOB_ID adding=yes
-  if end_in "$first" || ! is_queued "${PSET_JOB%.*}" "${PSET_JOB##*.}"; then
+  export PSET_LAUNCH=$SLURM_JOB_ID adding=yes
+  run=${first##*/pset-}
+  if ! read -r PSET_JOB <"$first/name" || end_in "$first" || ! is_queued "${run%.*}" "${run##*.}"; then
     echo "the job in $first is not running" >&2
-    rmdir "$PSET_DIR"
     exit 1
   fi
+else
+  PSET_JOB=$(pset name "$run")
 fi
+echo "$PSET_JOB" >"$shared/name"
 
 nodes=$SLURM_JOB_NODELIST
 step=(srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL)
@@ -428,8 +434,16 @@ done &
 # At SIGTERM srun kills its step on all nodes, stand-ins included.
 if await_shutdown; then answer_shutdown || true; fi &
 answer=$!
+exec {to_relay}> >(relay_output)
+relay=$!
+
+flush_output() {
+  (trap '' PIPE && echo last >&"$to_relay") || true
+  tail --pid $relay -s 0.05 -f /dev/null
+}
 
 finish() {
+  flush_output
   [[ ! -e $shared/shut-down ]] || wait $answer || true # the status may be the shutdown's work
   if [[ ! ${adding-} ]] && goes_again; then requeue || true; fi
   exit "$status"
@@ -443,7 +457,9 @@ fi
 if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
 
 {
-  "${step[@]}" --task-epilog="$shared/drain" "${runner[@]}" "${@:2}" || has_started || aborted=yes
+  "${step[@]}" --output "$shared/output-%N.log" --open-mode=append --task-epilog="$shared/drain" \
+    "${runner[@]}" "${@:2}" || has_started || aborted=yes
+  (echo >&"$to_relay") || true
   [[ ! -d $1 ]] || { retire_added &>/dev/null; exit; }
   [[ ! ${aborted-} ]] || exec pset end --status 75 --reason 'srun could not start every task' &>/dev/null
   end_by_exits

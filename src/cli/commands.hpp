@@ -85,6 +85,7 @@ void add_controls(Commands& commands);
 void add_world(Commands& commands);
 void add_recover(Commands& commands);
 void add_log(Commands& commands);
+void add_save_log(Commands& commands);
 void add_diff(Commands& commands);
 void add_report(Commands& commands);
 

@@ -30,6 +30,7 @@ int main(int argc, char** argv) {
   add_recover(commands);
   commands.begin_group("History, also after the job");
   add_log(commands);
+  add_save_log(commands);
   add_diff(commands);
   add_report(commands);
   return commands.run(argc, argv);

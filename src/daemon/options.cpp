@@ -158,11 +158,26 @@ Result<Host> describe_self(const Flags& flags, uint16_t port, const HostList& li
       });
 }
 
+// A scheduler's host file may have the nodes' names on another network than `hostname` gives.
+std::optional<std::string> remark_on_other_name(const DaemonOptions& options) {
+  if (options.is_listed()) return std::nullopt;
+  const Ips own = addresses_of_this_machine();
+  const auto listed = std::ranges::find_if(options.hosts, [&](const Host& host) {
+    return port_of(host.address) == port_of(options.self.address) &&
+           std::ranges::count(own, ip_of(host.address)) > 0;
+  });
+  if (listed == options.hosts.end()) return std::nullopt;
+  return fmt::format(
+      "--listen is at {}, but the list has this machine at {}; to be that host, give --listen {}",
+      to_string(options.self.address), to_string(listed->address), listed->name);
+}
+
 std::vector<std::string> remarks_on(const DaemonOptions& options, const ResolvedHosts& resolved) {
   std::vector<std::string> remarks{fmt::format(
       "serving {}, with a host list of {} that begins with {}{}", describe_job(options.job.name),
       options.hosts.size(), options.hosts[0].name,
       options.is_listed() ? "" : "; this node is not listed, so it joins when it finds that job")};
+  if (auto remark = remark_on_other_name(options)) remarks.push_back(*std::move(remark));
   if (!resolved.failures.empty()) {
     remarks.push_back(fmt::format("going on without {} of the hosts' addresses: {}",
                                   resolved.failures.size(), resolved.failures[0]));

@@ -54,3 +54,16 @@ def finish(job):
     (job.folder / "finish").touch()
     assert job.exit_status() == 0
     assert "model: every step was done once" in job.output()
+
+
+def test_the_jobs_output_has_each_tasks_lines_whole_and_its_errors_apart(submit):
+    program = """seq -f "$SLURM_PROCID:%g." 20000; echo complaint >&2
+                 printf "no $SLURM_OOM_KILL_STEP end"; exit 3"""
+    job = submit("-w nid00[1-2] --error errors", "job.sbatch", "four.toml", "sh", "-c", program,
+                 tasks=2)
+    assert job.exit_status() != 0
+    for rank in range(4):
+        lines = re.findall(rf"^{rank}:(\d+)\.$", job.output(), re.M)
+        assert lines == [str(number + 1) for number in range(20000)]
+    assert job.output().count("no 0 end\n") == 4 and "complaint" not in job.output()
+    assert (job.folder / "errors").read_text().count("complaint") == 4

@@ -7,8 +7,8 @@ import time
 from pathlib import Path
 
 import pytest
-from slurm_site import (LEAVER, MEMBER, WORKER, cut_off, eventually, left_on_nodes, power_off,
-                        pset_on, reboot, run, set_down, shut_down)
+from slurm_site import (LEAVER, MEMBER, WORKER, cut_off, eventually, left_on_nodes, munged_on,
+                        power_off, pset_on, reboot, run, set_down, shut_down)
 
 
 def end_without_first_node(job):
@@ -149,6 +149,20 @@ def test_a_job_is_requeued_if_its_first_node_is_taken_away_alive(submit, how, wo
     take_first_node_away(job, how)
     assert job.restarts() == 1
     job.await_output("has begun", count=2)
+
+
+def test_a_shutdown_that_stops_munged_first_is_a_loss_of_the_first_node(submit):
+    """The node can then tell Slurm nothing, so its srun kills no other node's tasks."""
+    job = submit("-N 4", "job.sbatch", "three.toml", *LEAVER, tasks=1, PSET_GRACE="1")
+    job.await_status(r"spares left +1")
+    run("kill", *munged_on(job.first_node()))
+    eventually(lambda: not munged_on(job.first_node()))
+    shut_down(job.first_node())
+    job.await_output("REQUEST_CANCEL_JOB_STEP has authentication error")
+    reboot(job.first_node())
+    eventually((job.state() / "ran-on").exists)
+    (job.folder / "go").touch()
+    assert job.exit_status() == 0 and not job.state(restarts=1).exists()
 
 
 # Only a second run does the work.

@@ -1,8 +1,9 @@
 """The script with --mpi."""
 
 import re
+import time
 
-from slurm_site import set_down
+from slurm_site import cut_off, power_off, reboot, set_down
 
 
 def test_mpi_with_no_spare_left_is_requeued_and_resumes(submit, model):
@@ -14,6 +15,18 @@ def test_mpi_with_no_spare_left_is_requeued_and_resumes(submit, model):
     job.finish_model()
     assert "has had a vacant rank for 2s" in job.output()
     assert job.state(restarts=1).exists()
+
+
+def test_a_connection_of_srun_that_breaks_costs_no_job(keepalive, submit, model):
+    job = submit("-w nid00[1-4]", "job.sbatch", "--mpi", "three.toml", model, tasks=1)
+    job.await_output("model: checkpoint")
+    with cut_off("nid002"):
+        power_off("nid002")
+        job.await_output("model: runs from step [1-9]")
+        time.sleep(10)  # until the probes have run out
+    reboot("nid002")
+    job.finish_model()
+    assert job.restarts() == 0
 
 
 def test_rank_0_reads_the_jobs_input_on_whichever_node_it_runs(submit):

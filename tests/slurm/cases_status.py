@@ -35,12 +35,10 @@ def test_a_program_that_never_attaches_fails_the_job(submit):
 
 
 def test_a_log_is_linked_though_it_takes_longer_to_read_than_slurm_allows(submit):
-    (slow := Path("/run/slurm/slow-log/pset")).parent.mkdir(exist_ok=True)
-    slow.write_text(f'#!/bin/sh\n[ "$1" != log ] || sleep 20\nexec {shutil.which("pset")} "$@"\n')
-    slow.chmod(0o755)
-    job = submit("-w nid00[1-3]", "job.sbatch", "three.toml", *WORKER, tasks=1,
-                 PATH=f"{slow.parent}:{os.environ['PATH']}")
+    job = submit("-w nid00[1-3]", "job.sbatch", "three.toml", *WORKER, tasks=1)
     job.await_status("needs 2 of 3")
+    (job.state() / "saved.slow").mkdir()
+    os.mkfifo(job.state() / "saved.slow/log")  # whoever opens it waits for ever
     run("scancel", job.id)
     eventually(lambda: not run("squeue", "--noheader"))
     assert job.history()
@@ -114,7 +112,6 @@ def test_nothing_is_left_though_slurms_sigkill_comes_as_a_node_cleans_up(submit,
         pytest.fail(f"{left} stayed")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no daemon's task cleans up")
 def test_a_job_that_is_cancelled_as_it_starts_leaves_nothing(submit):
     (slow := Path("/run/slurm/slow-install/install")).parent.mkdir(exist_ok=True)
     slow.write_text("#!/bin/sh\necho starting; sleep 20\n")

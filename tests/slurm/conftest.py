@@ -8,9 +8,7 @@ import pytest
 from slurm_site import HERE, LAYOUT, Job, eventually, left_on_nodes, run
 
 
-@pytest.fixture
-def default_kill_wait():
-    """Slurm's 30 s from SIGTERM to SIGKILL, in place of this cluster's 5."""
+def with_changed_settings(change):
     def configure(text):
         conf.write_text(text)
         run("scontrol", "reconfigure")
@@ -18,9 +16,22 @@ def default_kill_wait():
 
     conf = Path(os.environ["SLURM_CONF"])
     usual = conf.read_text()
-    configure(usual.replace("KillWait=5\n", ""))
+    configure(change(usual))
     yield
     configure(usual)
+
+
+@pytest.fixture
+def default_kill_wait():
+    """Slurm's 30 s from SIGTERM to SIGKILL, in place of this cluster's 5."""
+    yield from with_changed_settings(lambda usual: usual.replace("KillWait=5\n", ""))
+
+
+@pytest.fixture
+def keepalive():
+    """Slurm's connections to a silent node break after 3 s."""
+    yield from with_changed_settings(lambda usual: usual + (
+        "CommunicationParameters=keepalivetime=1,keepaliveinterval=1,keepaliveprobes=2\n"))
 
 
 @pytest.fixture

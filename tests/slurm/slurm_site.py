@@ -61,10 +61,15 @@ def power_off(node):
     eventually(lambda: not any(map(is_running, pids)))
 
 
+def munged_on(node):
+    return set(run("ip", "netns", "pids", node).split()) & set(run("pgrep", "munged").split())
+
+
 def shut_down(*nodes):
-    """The first half of a shutdown: everything on them gets SIGTERM."""
+    """The first half of a shutdown: everything on them gets SIGTERM, but munged is stopped last."""
     pids = [pid for node in nodes for pid in run("ip", "netns", "pids", node).split()]
-    run("kill", *pids, check=False)
+    spared = set().union(*map(munged_on, nodes))
+    run("kill", *[pid for pid in pids if pid not in spared], check=False)
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""The epilog of examples/slurm/job.sbatch, run without Slurm."""
+"""Parts of examples/slurm/job.sbatch, run without Slurm, or with its recorded replies."""
 
 import os
 import shutil
@@ -77,3 +77,40 @@ def test_the_script_stops_if_tmp_is_in_memory():
     if done.stderr.startswith(("unshare:", "mount:")):
         pytest.skip(done.stderr)
     assert done.returncode == 2 and "Set PSET_TMPDIR" in done.stderr
+
+
+def fake_slurm(folder, **bodies):
+    """Returns the variables under which these shell scripts stand in for all of its commands."""
+    (folder / "bin").mkdir()
+    for name in "scancel", "scontrol", "squeue", "srun":
+        (folder / "bin" / name).write_text(f"#!/bin/sh\n{bodies.get(name, 'exit 1')}\n")
+        (folder / "bin" / name).chmod(0o755)
+    return os.environ | {"PATH": f"{folder}/bin:{BIN}:{os.environ['PATH']}"}
+
+
+@pytest.mark.parametrize("version, is_refused", [
+    ("slurm 21.08.8-2", True), ("slurm-wlm 22.05.8", False), ("slurm 25.05.10", False)])
+def test_the_script_refuses_a_slurm_that_would_never_start_the_program(tmp_path, version,
+                                                                       is_refused):
+    variables = fake_slurm(tmp_path, srun=f"echo {version}") | {
+        "SLURM_JOB_ID": "7", "SLURMD_NODENAME": "nid1", "PSET_TMPDIR": str(tmp_path)}
+    (tmp_path / "pset-7.0").mkdir()  # which stops the script at its next step
+    done = subprocess.run(["bash", SCRIPT], env=variables, cwd=tmp_path,
+                          stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert (done.returncode == 2) == ("needs Slurm 22.05" in done.stderr) == is_refused
+
+
+@pytest.mark.parametrize("reason, state, is_requeued", [
+    ("JobLaunchFailure", "DOWN", True), ("RaisedSignal:9(Killed)", "DOWN", True),
+    ("RaisedSignal:9(Killed)", "IDLE", False), ("NonZeroExitCode", "DOWN", False)])
+def test_the_epilog_requeues_a_job_whose_first_node_was_set_down(tmp_path, reason, state,
+                                                                 is_requeued):
+    """Slurm 22.05 gives the first reason, and releases from 23.02 on the second."""
+    variables = fake_slurm(
+        tmp_path, squeue=f"""case $* in *%r) echo '{reason}';; *) echo COMPLETING 0 nid2;; esac""",
+        scontrol=f"""case $1 in show) echo '   State={state}';; requeue) touch requeued;; esac""")
+    shutil.copy(SCRIPT, tmp_path / "epilog")
+    variables |= {"PSET_DIR": str(tmp_path / "gone"), "shared": str(tmp_path), "keepers": "nid2",
+                  "SLURMD_NODENAME": "nid2", "home": "nid1", "job": "7", "restarts": "0"}
+    subprocess.run(["bash", tmp_path / "epilog"], env=variables, cwd=tmp_path, check=True)
+    assert (tmp_path / "requeued").exists() == is_requeued

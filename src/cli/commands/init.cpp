@@ -1,6 +1,7 @@
 // pset init
 #include <thread>
 
+#include "base/address.hpp"
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
@@ -100,6 +101,13 @@ Error with_advice(Error error) {
 int init(const Context& context, const JobPlan& plan) {
   const admin::Init request = plan.request();
   const Daemon daemon = await_daemon(context.dir, plan.wait);
+  if (daemon.status.job == JobId() && !daemon.status.listed) {
+    throw Failure(
+        PSET_BAD_ARGUMENT,
+        "this daemon's own address is not in its host list: it listens as {:?}, at {}. Give each "
+        "psetd --listen with its node's name as that list has it; the daemon's stderr may name it",
+        daemon.status.host.name, to_string(daemon.status.host.address));
+  }
   const admin::Status status = must(begin_job(daemon.dir, request).map_error(with_advice));
   if (status.diskless != 0) {
     progress(fmt::format(

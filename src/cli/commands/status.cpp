@@ -4,6 +4,7 @@
 #include "agreement/quorum.hpp"
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
+#include "cli/commands/status_questions.hpp"
 #include "cli/history/job_log.hpp"
 #include "cli/node_names.hpp"
 #include "cli/observer.hpp"
@@ -252,7 +253,12 @@ std::string render_meetings(const Json& job) {
   return text;
 }
 
-int status(const Context& context, const NoOptions& /*options*/) {
+struct StatusOptions {
+  std::vector<std::string> states;
+};
+
+int status(const Context& context, const StatusOptions& options) {
+  if (!options.states.empty()) return answer_is(context.dir, options.states);
   require_meant_run(context.dir);
   Result<Daemon> daemon = find_daemon(context.dir, {.roster = true});
   if (!daemon) {
@@ -344,7 +350,14 @@ std::string render_job(const Json& job) {
 }
 
 void add_status(Commands& commands) {
-  commands.add("status", "Show the job's health; works without a quorum too", status);
+  auto [app, options] =
+      commands.add("status", "Show the job's health; works without a quorum too", status);
+  app.add_option("--is", options.states,
+                 "Print nothing; exit with 0 if the job is in one of these states, 1 if not, 125 "
+                 "if that can't be told")
+      ->type_name("STATE,...")
+      ->delimiter(',')
+      ->check(CLI::IsMember(states_to_ask_for()));
 }
 
 }  // namespace pset::cli

@@ -36,11 +36,11 @@ std::vector<fs::path> likeliest_logs(const fs::path& dir) {
 }
 
 // The record of a commit lags, so processes may have heard of an end that lies beyond it.
-bool may_have_been_ended(StoredLog& log) {
+bool may_have_been_ended(StoredLog& log, Index after) {
   const auto ends = [](const Change& change) {
     return conclusion_in(change) || (change.status && change.status->provisional);
   };
-  for (auto next = log.recall(log.state().commit); next; next = log.recall(next->index)) {
+  for (auto next = log.recall(after); next; next = log.recall(next->index)) {
     const Result<Batch> batch = decode<Batch>(next->entry->batch);
     if (batch && std::ranges::any_of(batch->changes, ends)) return true;
   }
@@ -132,7 +132,7 @@ void JobLog::read_alone(const fs::path& dir) {
   }
   if (const uint64_t more = log_->state().last.value - last_.value; more != 0)
     gap_ += fmt::format("; the last {} of its entries may be committed, and can't be shown", more);
-  if (may_have_been_ended(*log_)) gap_ += "; one of them ends the job";
+  if (may_have_been_ended(*log_, log_->state().commit)) gap_ += "; one of them ends the job";
 }
 
 void JobLog::lack(std::string why) {
@@ -200,6 +200,8 @@ std::optional<End> JobLog::end() {
   }
   return log_ ? must(log_->find_end(log_->state().commit)) : std::nullopt;
 }
+
+bool JobLog::may_have_an_end() { return log_ && may_have_been_ended(*log_, Index()); }
 
 Result<std::optional<End>> find_end(const fs::path& dir) {
   const Result<Daemon> daemon = find_daemon(dir);

@@ -36,6 +36,8 @@ class JobLog {
     return unfold_commits(must(decode<Batch>(entry.batch)));
   }
   [[nodiscard]] std::optional<End> end();
+  // Whether the file has any end, though it may be provisional, or not known to be committed.
+  [[nodiscard]] bool may_have_an_end();
 
  private:
   JobLog() = default;

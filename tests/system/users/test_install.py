@@ -120,5 +120,6 @@ def test_the_debian_package(tmp_path):
     for name in ["bin/psetd", "bin/pset", "include/pset.hpp", "libpset.so.0", "libpset.a",
                  "pset.mod", "dist-packages/pset/py.typed", "man1/pset.1", "pset/copyright",
                  "lib/pset/pmi/libpmi.so.0", "lib/pset/pmi/libpmi2.so.0",
-                 "bin/pset-pmix", "doc/pset/README.md", "doc/pset/docs/concepts.md"]:
+                 "bin/pset.sbatch", "bin/pset-pmix", "doc/pset/README.md",
+                 "doc/pset/docs/concepts.md"]:
         assert name in contents

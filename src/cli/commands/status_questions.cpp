@@ -1,0 +1,68 @@
+#include "cli/commands/status_questions.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "cli/daemons.hpp"
+#include "cli/history/job_log.hpp"
+#include "cli/run/run_status.hpp"
+#include "cli/which_run.hpp"
+
+namespace pset::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kExitUntold = 125;
+
+bool lacks_quorum(const fs::path& dir) {
+  const admin::Status status = must(find_daemon(dir)).status;
+  return status.job != JobId() && !status.in_touch && !status.ended;
+}
+
+std::optional<End> end_in(const fs::path& dir) {
+  const Result<std::optional<End>> end = find_end(dir);
+  // Without a daemon, a log that can be read and has no end says no.
+  return end || end.error().status != PSET_UNREACHABLE ? must(end) : JobLog(dir).end();
+}
+
+bool has_ended(const fs::path& dir) { return end_in(dir).has_value(); }
+
+bool has_ended_by_exits(const fs::path& dir) {
+  const std::optional<End> end = end_in(dir);
+  return end && is_by_exits(*end);
+}
+
+bool is_ending(const fs::path& dir) {
+  if (const Result<Daemon> daemon = find_daemon(dir)) return daemon->status.ending.has_value();
+  JobLog log(dir);
+  return !log.end() && log.may_have_an_end();
+}
+
+const std::map<std::string, bool (*)(const fs::path&)>& questions() {
+  static const std::map<std::string, bool (*)(const fs::path&)> kQuestions{
+      {"ended", has_ended},
+      {"ended-by-exits", has_ended_by_exits},
+      {"ending", is_ending},
+      {"no-quorum", lacks_quorum}};
+  return kQuestions;
+}
+
+}  // namespace
+
+std::vector<std::string> states_to_ask_for() {
+  std::vector<std::string> states;
+  for (const auto& [state, question] : questions()) states.push_back(state);
+  return states;
+}
+
+int answer_is(const fs::path& dir, const std::vector<std::string>& states) try {
+  require_meant_run(dir);
+  const auto holds = [&](const std::string& state) { return questions().at(state)(dir); };
+  return std::ranges::any_of(states, holds) ? kExitOk : kExitFailure;
+} catch (const Failure& failure) {
+  progress(failure.what());
+  return kExitUntold;
+}
+
+}  // namespace pset::cli
