@@ -51,8 +51,8 @@ struct Settings {
   [[nodiscard]] Duration longest_silence() const { return with_arp(ride_through()); }
   // Processes are out of touch once their node has heard no majority for so long.
   [[nodiscard]] Duration touch_span() const { return with_arp(node_timeout); }
-  // Ranks run for so long after the last beat at which their node was heard. It outlasts an outage
-  // within the ride-through, with the time to mend the links and to renew the lease.
+  // Ranks run for at most so long after the last beat at which their node was heard. That outlasts
+  // the coordinator's outage and an election. A lost node's stop sooner: node/lease_lengths.hpp.
   [[nodiscard]] Duration lease() const { return with_arp(3 * ride_through()); }
   // Later ranks wait for this: 200 ms more, and some for signals to land and for clocks' drift.
   [[nodiscard]] Duration lease_with_margin() const {

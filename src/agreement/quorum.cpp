@@ -24,11 +24,12 @@ bool Tally::merge(const Tally& other) {
   diverged.merge(other.diverged);
   current.merge(other.current);
   stopping.merge(other.stopping);
-  for (const auto rare : {&Tally::cleared, &Tally::torn, &Tally::diskless}) {
+  for (const auto rare : {&Tally::cleared, &Tally::torn, &Tally::diskless, &Tally::barring}) {
     std::optional<Bitmap>& own = this->*rare;
     if (const auto& theirs = other.*rare) (own ? *own : own.emplace()).merge(*theirs);
   }
   if (other.arp_waits) (arp_waits ? *arp_waits : arp_waits.emplace()).merge(*other.arp_waits);
+  if (other.quiet) quiet = std::min(*other.quiet, quiet.value_or(Duration::max()));
   best = std::max(best, other.best);
   best_voteless = std::max(best_voteless, other.best_voteless);
   if (other.ballots.empty()) return news;

@@ -55,6 +55,9 @@ struct Tally {
   std::optional<Bitmap> torn;  // for a Vote: have dropped a last record, and are not admitted yet
   std::optional<Bitmap> diskless;     // for a Census: have their logs in memory
   std::optional<ArpWaits> arp_waits;  // for a Beat that asks for them
+  // For a Beat that bars seats: have lately extended none of their leases, and will extend none.
+  std::optional<Bitmap> barring;
+  std::optional<Duration> quiet;  // for a Vote: none of them had answered a Beat for so long
 
   // As it is sent. The first four bitmaps are nearly always equal, so three say how they differ.
   struct Encoded;
@@ -70,10 +73,12 @@ struct Tally {
   [[nodiscard]] Turnout turnout() const {
     return {alive.count(), standing.count(), readable.count()};
   }
-  [[nodiscard]] bool valid() const { return term.value < kMaxCounter; }
+  [[nodiscard]] bool valid() const {
+    return term.value < kMaxCounter && is_clock_reading(quiet.value_or(Duration()));
+  }
   PSET_FIELDS(alive, yes, standing, readable, no, term, incarnations, vouched, named, ailing,
               ballots, voteless, best, best_voteless, diverged, assent, current, stopping, cleared,
-              torn, diskless, arp_waits)
+              torn, diskless, arp_waits, barring, quiet)
 };
 struct Tally::Encoded : Tally {};
 

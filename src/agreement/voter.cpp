@@ -49,6 +49,8 @@ Reply Voter::consider(Time now, const Wave& wave) {
   if (vote && vote->roster != membership.latest().digest()) {
     leave_to_candidate(reply.tally, membership, *self);
   }
+  // Until its first beat, it can't tell when an earlier daemon on this node answered one.
+  if (vote) reply.tally.quiet = beat_at_ != Time() ? now - beat_at_ : Duration();
   return reply;
 }
 
@@ -73,6 +75,8 @@ void Voter::note_answer(Tally& tally, const Wave& wave, Answer given, NodeId sel
   }
   if (beat && beat->bulletin.lease_left > Duration() && beat->bulletin.upheaval <= cleared_)
     tally.cleared = tally.alive;
+  if (beat && !beat->bulletin.barred.empty() && (beat->bulletin.barred - barred_).empty())
+    tally.barring = tally.alive;
   const bool polled = std::holds_alternative<Vouch>(wave.question);
   if (polled) (log_.voteless() ? tally.best_voteless : tally.best) = log_.end();
   if (log_.voteless() && (!wave.segment() || (beat && !log_.lacks_history())))

@@ -46,6 +46,8 @@ class Voter {
   void note_arp_wait(ArpWait wait) { arp_wait_ = wait; }
   // For Tally::cleared: no extension of this daemon's serves slots that these entries have ousted.
   void clear_through(Index entry) { cleared_ = entry; }
+  // For Tally::barring: this daemon has lately extended no lease of these seats, and bars them.
+  void bar(Bitmap seats) { barred_ = std::move(seats); }
   // Whether it has long had beats, but none of the entries that they tell of.
   [[nodiscard]] bool is_stuck() const {
     return progress_.stuck && progress_.term == log_.term() && log_.matched() < progress_.goal;
@@ -101,6 +103,7 @@ class Voter {
   bool stopping_ = false;
   ArpWait arp_wait_ = ArpWait::kFewNeighbours;
   Index cleared_;
+  Bitmap barred_;
   Index backlog_;  // what was committed by its first beat
   std::optional<Time> awaits_admission_since_;
   Time beat_at_{};

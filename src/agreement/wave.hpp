@@ -84,10 +84,12 @@ struct Bulletin {
   Bitmap accused;         // have been silent for so long that this beat may complete their verdicts
   bool asks_for_arp_waits = false;    // see ArpSurvey
   std::optional<ArpWaits> arp_waits;  // its result
+  Bitmap barred;  // nobody may extend these seats' leases, until a later grant leaves them out
+  uint32_t voters = 0;  // for the Breadth that extends the grants in this beat
 
   PSET_FIELDS(late, stuck, turnout, shift, delays, lapses, backlog, silences, all_told,
               startup_spent, unbacked, ended_by, upheaval, voteless, may_stop, grants, lease_left,
-              wall_time, round_trip, accused, asks_for_arp_waits, arp_waits)
+              wall_time, round_trip, accused, asks_for_arp_waits, arp_waits, barred, voters)
 };
 
 // A yes reserves the daemon for this job, so that two `pset init`s can't each find a majority.

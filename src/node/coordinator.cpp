@@ -33,7 +33,7 @@ Coordinator::Coordinator(Log& log, const Applier& applier, Patience& patience, L
       pace_(patience.settings(), quiet_work) {}
 
 void Coordinator::shorten(OustedLeases& waits) {
-  grantor_.shorten(waits, applier_.index(), log_.membership().latest().seats());
+  grantor_.shorten(waits, applier_.index());
   if (waits.clear_at() == Time()) leases_over_at_ = applier_.index();
 }
 
@@ -142,7 +142,7 @@ Bulletin Coordinator::bulletin(Time now, Duration wall_time, bool routine) {
   bulletin.startup_spent = planner_ ? planner_->startup_spent(now) : startup_spent_;
   bulletin.unbacked = wall_time - backed_at_wall_;
   bulletin.upheaval = applier_.last_upheaval();
-  if (routine && planner_) bulletin.grants = grantor_.take_grants(applier_.index());
+  if (routine && planner_) grantor_.fill_in(bulletin, applier_.index());
   if (routine) {
     bulletin.wall_time = wall_time;
     bulletin.round_trip = replicator_.beat_time();

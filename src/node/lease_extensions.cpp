@@ -18,14 +18,61 @@ constexpr int kTurnsInALease = 24;
 void LeaseExtensions::receive(Time real, Address from, const Extension& extension) {
   if (extension.length == Duration()) return answer(real, from, extension);
   if (extension.asker != log_.membership().incarnation()) return;
-  lease_.extend(extension.needs, Time(extension.asked_at) + extension.length);
+  lease_.extend(extension);
+}
+
+bool LeaseExtensions::may_extend(Address asker) const {
+  const Membership& membership = log_.membership();
+  const auto self = membership.self();
+  // Before its own admission it may lack an ousting that an earlier daemon here has cleared.
+  if (!self || !membership.admitted() || applier_.index() < membership.committed_index())
+    return false;
+  // Coordinators rely on this, so that a node which was lost long ago costs no later wait.
+  if (membership.committed().absent().test(*self) || membership.latest().absent().test(*self))
+    return false;
+  const Roster& roster = membership.latest();
+  bool is_barred = false;
+  barred_.for_each([&](NodeId seat) {
+    is_barred = is_barred || seat.value >= roster.seats() || roster.host(seat).address == asker;
+  });
+  return !is_barred;
+}
+
+void LeaseExtensions::bar(const Question& question) {
+  const auto* beat = std::get_if<Beat>(&question);
+  if (!beat || beat->bulletin.barred.empty()) return;
+  barred_.merge(beat->bulletin.barred);
+  tell_voter_of_bars();
+}
+
+// A coordinator that relies on a bar names those seats until it has applied their ousting, and a
+// later one grants nothing before that entry's fate is settled. So a beat with grants either
+// repeats the bar, or names an entry from which extensions take over. That also tells a daemon that
+// has restarted, since it extends nothing before its first grant.
+void LeaseExtensions::follow(Address parent, const Bulletin& bulletin) {
+  parent_ = parent;
+  if (barred_.empty() || bulletin.grants.empty() || applier_.index() < bulletin.upheaval) return;
+  barred_ = bulletin.barred;
+  tell_voter_of_bars();
+}
+
+void LeaseExtensions::tell_voter_of_bars() {
+  const Roster& roster = log_.membership().latest();
+  Bitmap unextended;
+  barred_.for_each([&](NodeId seat) {
+    const bool is_known = knows_all_given_ && seat.value < roster.seats();
+    if (is_known && !given_at_.contains(roster.host(seat).address)) unextended.set(seat);
+  });
+  voter_.bar(std::move(unextended));
 }
 
 void LeaseExtensions::answer(Time real, Address asker, Extension extension) {
-  const Membership& membership = log_.membership();
-  // Before its own admission it may lack an ousting that an earlier daemon here has cleared.
-  if (!membership.admitted() || applier_.index() < membership.committed_index()) return;
-  extension.length = std::min(short_lease(settings()), lease_.ceiling() - real);
+  if (!may_extend(asker)) return;
+  const Duration left = lease_.ceiling() - real;
+  const Duration narrow_left = left - (settings().lease() - narrow_ceiling(settings()));
+  extension.length = std::min(short_lease(settings()), left);
+  extension.narrow = std::max(std::min(extension.length, narrow_left), Duration());
+  extension.giver = log_.membership().self().value_or(NodeId());
   extension.needs = last_ousting_;
   if (extension.length <= Duration()) return;
   given_at_[asker] = real;
@@ -41,6 +88,7 @@ void LeaseExtensions::flush(Time real, const Effects& effects) {
   }
   const Time long_ago = real - short_lease(settings()) - lease_margin(settings());
   std::erase_if(given_at_, [&](const auto& given) { return given.second <= long_ago; });
+  knows_all_given_ = started_ <= long_ago;
   if (last_for_ousted_ <= long_ago) voter_.clear_through(applier_.index());
 
   if (real < running_out_at()) asks_ = 0;
@@ -67,8 +115,7 @@ void LeaseExtensions::ask(Time real) {
     ask_at_ = real + short_lease(settings()) / 2;
     return;
   }
-  // The wait for ARP lengthens the lease, but not what is left of it after an outage.
-  const Duration turn = (short_lease(settings()) - settings().with_arp({})) / kTurnsInALease;
+  const Duration turn = short_lease(settings()) / kTurnsInALease;
   // The parent gets two turns, or a job that is only slow would open a link from every daemon.
   ask_at_ = real + turn * (asks_ == 0 ? 2 : 1);
   outbox_.send(candidates[asks_++ % candidates.size()],

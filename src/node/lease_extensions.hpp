@@ -1,9 +1,9 @@
-// Lets a daemon that misses beats keep its lease for as long as it reaches any peer, up to the
+// Lets a daemon that misses beats keep its lease for as long as it reaches its peers, up to the
 // ceiling. So a stalled relay, a stalled coordinator or an election stops nobody else's ranks.
 //
 // Later ranks wait for an ousted node's ceiling, unless no peer can be extending its lease. The
-// LeaseGrantor knows that of a peer which has said so in Tally::cleared, or whose own ceiling is
-// over.
+// LeaseGrantor knows that of a peer which has said so in Tally::barring or Tally::cleared, or whose
+// own ceiling is over.
 #pragma once
 
 #include <map>
@@ -26,10 +26,14 @@ class LeaseExtensions {
         voter_(voter),
         outbox_(outbox),
         family_(family),
-        last_for_ousted_(started) {}
+        last_for_ousted_(started),
+        started_(started) {}
 
-  // The sender of the last beat. It is asked first, since that takes no new link.
-  void note_parent(Address parent) { parent_ = parent; }
+  // Call it for every wave, before the reply is made.
+  void bar(const Question& question);
+  // Takes the newest beat of the current term. Its sender is asked first, since that takes no new
+  // link.
+  void follow(Address parent, const Bulletin& bulletin);
   void receive(Time real, Address from, const Extension& extension);
   // Takes all that a flush has applied, and asks a peer if that is due.
   void flush(Time real, const Effects& effects);
@@ -37,6 +41,8 @@ class LeaseExtensions {
 
  private:
   void answer(Time real, Address asker, Extension extension);
+  [[nodiscard]] bool may_extend(Address asker) const;
+  void tell_voter_of_bars();
   // `nodes` is null for a snapshot, whose entries may have ousted any.
   void note_ousting(Index entry, const Bitmap* nodes);
   void ask(Time real);
@@ -60,6 +66,9 @@ class LeaseExtensions {
   // have done so just before this one's start.
   Time last_for_ousted_;
   Index last_ousting_;
+  Bitmap barred_;
+  Time started_;
+  bool knows_all_given_ = false;  // an earlier daemon's extensions on this node are over
 };
 
 }  // namespace pset

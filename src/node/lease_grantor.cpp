@@ -56,30 +56,66 @@ void LeaseGrantor::count(const Wave& beat, const Tally& tally) {
   grant.seats.merge(tally.assent);
   for (const Admission& named : tally.incarnations) grant.unlisted.push_back(named.incarnation);
   counted_[beat.id.number] = {began, std::move(grant)};
+  const Bulletin& bulletin = std::get<Beat>(beat.question).bulletin;
+  if (tally.barring && began >= bar_.since && (bar_.nodes - bulletin.barred).empty())
+    bar_.barring.merge(*tally.barring);
   for (Ousting& ousting : oustings_) {
-    if (tally.cleared && ousting.entry <= std::get<Beat>(beat.question).bulletin.upheaval)
-      ousting.cleared.merge(*tally.cleared);
+    if (tally.cleared && ousting.entry <= bulletin.upheaval) ousting.cleared.merge(*tally.cleared);
   }
 }
 
-void LeaseGrantor::shorten(OustedLeases& waits, Index applied, uint32_t seats) {
+void LeaseGrantor::shorten(OustedLeases& waits, Index applied) {
   std::erase_if(oustings_, [&](const Ousting& ousting) {
     return ousting.granted + settings_.lease_with_margin() <= clock_.real();
   });
+  if (applied < membership_.committed_index()) return;
   for (const Ousting& ousting : oustings_) {
-    if (ousting.entry > applied) continue;
-    Time end = ousting.granted + short_lease(settings_);
-    // Any other seat may be cut off with those nodes, and extend their leases to its own ceiling.
-    for (NodeId seat; seat.value < seats; seat = seat.next()) {
-      if (ousting.cleared.test(seat)) continue;
-      end = std::max(end, std::max(last_granted(seat), elected_at_) + settings_.lease());
-    }
-    waits.end_by(ousting.entry, end + lease_margin(settings_));
+    if (ousting.entry <= applied) waits.end_by(ousting.entry, end_of(ousting));
   }
 }
 
-std::vector<Grant> LeaseGrantor::take_grants(Index applied) {
+// Any seat that has not said otherwise may be cut off with those nodes, and extend their leases.
+Time LeaseGrantor::end_of(const Ousting& ousting) {
+  const Roster& roster = membership_.committed();
+  const Time ceiling = ousting.granted + settings_.lease();
+  Time end = ousting.granted + short_lease(settings_);
+  Time last_giver;
+  Breadth breadth(roster.voters().count());
+  ousting.nodes.for_each([&](NodeId node) { breadth.add(node, ceiling); });
+  for (NodeId seat; seat.value < membership_.latest().seats(); seat = seat.next()) {
+    if (ousting.cleared.test(seat)) continue;
+    const Time able = last_able(seat);
+    last_giver = std::max(last_giver, able);
+    breadth.add(seat, able + settings_.lease());
+  }
+  end = std::max(end, last_giver + narrow_ceiling(settings_));
+  // A grant from before the roster grew may have asked for less breadth.
+  const Time broad_end = std::max(breadth.until(), dates_.grown_at() + settings_.lease());
+  end = std::max(end, std::min(broad_end, last_giver + settings_.lease()));
+  return std::min(end, ceiling) + lease_margin(settings_);
+}
+
+// A daemon that answers a beat has its roster, and extends nothing while it is absent or retired.
+Time LeaseGrantor::last_able(NodeId seat) {
+  const Roster& roster = membership_.committed();
+  const Time granted = std::max(last_granted(seat), earlier_terms_);
+  const bool has_left =
+      seat.value < roster.seats() && (!roster.voters().test(seat) || roster.absent().test(seat));
+  return has_left ? std::min(granted, dates_.left_at(seat)) : granted;
+}
+
+void LeaseGrantor::fill_in(Bulletin& bulletin, Index applied) {
   if (applied >= withheld_until_) withheld_ = {};
+  bulletin.grants = take_grants();
+  bulletin.voters = membership_.committed().voters().count();
+  bulletin.barred = bulletin.accused;
+  // A peer must not use these grants for the nodes of an entry that it can't have applied yet.
+  bulletin.barred.merge(withheld_);
+  if (!(bulletin.barred - bar_.nodes).empty()) bar_ = {.since = clock_.real()};
+  bar_.nodes = bulletin.barred;
+}
+
+std::vector<Grant> LeaseGrantor::take_grants() {
   std::vector<Grant> grants;
   for (auto& [beat, counted] : std::exchange(counted_, {})) {
     Bitmap renewed;
@@ -99,13 +135,14 @@ std::optional<Ousted> LeaseGrantor::oust(Index entry, const Batch& batch, const 
                                          const View& after) {
   Bitmap nodes = nodes_ousted_by(batch, before, after, family_);
   if (nodes.empty()) return std::nullopt;
-  Time last = elected_at_;
+  Time last = earlier_terms_;
   nodes.for_each([&](NodeId node) { last = std::max(last, last_granted(node)); });
   withheld_ = nodes;
   withheld_until_ = entry;
   // A lone node can't extend its own lease, but two can extend each other's.
-  oustings_.push_back({entry, last, nodes.count() == 1 ? nodes : Bitmap()});
-  const Duration left = last + settings_.lease_with_margin() - clock_.real();
+  oustings_.push_back({entry, nodes, last, nodes.count() == 1 ? nodes : Bitmap()});
+  if ((nodes - bar_.nodes).empty()) oustings_.back().cleared.merge(bar_.barring);
+  const Duration left = end_of(oustings_.back()) - clock_.real();
   return Ousted{std::move(nodes), std::max(left, Duration())};
 }
 

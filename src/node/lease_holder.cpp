@@ -37,8 +37,17 @@ void LeaseHolder::renew(Incarnation origin, const Bulletin& bulletin) {
       continue;
     // The beat came before its reply was heard, so this is no later than its true start.
     const Time began = arrival->at - grant.round_trip;
-    add({bulletin.upheaval, began + short_lease(settings_), began + settings_.lease()});
+    add({bulletin.upheaval, began + short_lease(settings_), began + settings_.lease(),
+         bulletin.voters});
   }
+}
+
+void LeaseHolder::extend(const Extension& extension) {
+  const Time asked_at(extension.asked_at);
+  add({.needs = extension.needs,
+       .until = extension.narrow > Duration() ? asked_at + extension.narrow : Time(),
+       .giver = extension.giver,
+       .broad_until = asked_at + extension.length});
 }
 
 void LeaseHolder::add(Renewal renewal) {
@@ -50,9 +59,23 @@ void LeaseHolder::flush(Index applied) {
   std::erase_if(renewals_, [&](const Renewal& renewal) {
     if (renewal.needs > applied) return false;
     until_ = std::max(until_, renewal.until);
+    if (renewal.ceiling > ceiling_) voters_ = renewal.voters;
     ceiling_ = std::max(ceiling_, renewal.ceiling);
+    if (renewal.broad_until > until_)
+      backers_[renewal.giver] = std::max(backers_[renewal.giver], renewal.broad_until);
     return true;
   });
+  if (!backers_.empty()) extend_broadly();
+}
+
+void LeaseHolder::extend_broadly() {
+  Breadth breadth(voters_);
+  if (const auto self = log_.membership().self()) breadth.add(*self, ceiling_);
+  for (const auto& [seat, until] : backers_) breadth.add(seat, until);
+  // A later grant may ask for more breadth, so this must not reach beyond the present one's
+  // ceiling.
+  until_ = std::max(until_, std::min(breadth.until(), ceiling_));
+  std::erase_if(backers_, [&](const auto& backer) { return backer.second <= until_; });
 }
 
 }  // namespace pset

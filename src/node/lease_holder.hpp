@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "agreement/log.hpp"
+#include "overlay/message.hpp"
 
 namespace pset {
 
@@ -20,8 +22,8 @@ class LeaseHolder {
   void note_arrival(Time real, const Wave& wave);
   // Takes the grants in a beat of that origin.
   void renew(Incarnation origin, const Bulletin& bulletin);
-  // Takes a peer's Extension.
-  void extend(Index needs, Time until) { add({needs, until}); }
+  // Takes a peer's answer.
+  void extend(const Extension& extension);
   void flush(Index applied);
 
   // Both are zero before the first grant.
@@ -39,10 +41,14 @@ class LeaseHolder {
   struct Renewal {
     Index needs;
     Time until;
-    Time ceiling{};
+    Time ceiling{};       // of a grant
+    uint32_t voters = 0;  // of a grant
+    NodeId giver{};       // of an extension
+    Time broad_until{};   // of an extension, if enough other peers give one too
   };
 
   void add(Renewal renewal);
+  void extend_broadly();
 
   const Log& log_;
   const Settings& settings_;
@@ -50,6 +56,8 @@ class LeaseHolder {
   std::vector<Renewal> renewals_;
   Time until_;
   Time ceiling_;
+  uint32_t voters_ = 0;             // of the grant that gave the ceiling
+  std::map<NodeId, Time> backers_;  // the peers whose extensions reach beyond until_
 };
 
 }  // namespace pset

@@ -43,6 +43,7 @@ Node::Machine::Machine(NodeConfig config, const Recovered& recovered, LogReader&
       lease_(log_, patience_.settings()),
       extensions_(log_, applier_, lease_, voter_, outbox_, leased_family_, now),
       ousted_(patience_.settings()),
+      roster_dates_(now),
       enrolment_(log_, catch_up_, upstream_, self_,
                  {recovered.readable, config.reinstate,
                   std::ranges::count(config.hosts, self_.address, &Host::address) != 0}),
@@ -152,6 +153,7 @@ void Node::Machine::receive_wave(Time now, Address from, const Down& down) {
     if (segment->term == log_.term() && lacks_only_that) log_.expect_next(now);
   }
   const Index matched = log_.matched();
+  extensions_.bar(wave.question);
   const bool fresh = relay_.receive(now, from, down);
   if (wave.job == JobId() || (!log_.empty() && wave.job != log_.genesis().job)) return;
   if (!log_.empty() && wave.segment()) catch_up_.pushed(now, *wave.segment(), matched);
@@ -204,7 +206,7 @@ void Node::Machine::follow_coordinator(Time now, Address from, const Wave& wave)
     bulletin_ = beat->bulletin;
     bulletin_at_ = now;
     lease_.renew(wave.id.origin, bulletin_);
-    extensions_.note_parent(from);
+    extensions_.follow(from, bulletin_);
     ousted_.shorten(clock_.real(), bulletin_.upheaval, bulletin_.lease_left);
     patience_.adopt(bulletin_.delays);
     if (beat->routine) {
@@ -376,6 +378,7 @@ bool Node::Machine::step(Time now) {
   });
   if (auto applied = applier_.advance(effects_); !applied) effects_.stop = applied.error();
   ousted_.absorb(clock_.real(), effects_);
+  roster_dates_.absorb(clock_.real(), effects_);
   for (Upward& upward : upstream_.flush(now, coordinator_ ? coordinator_->room() : 0)) {
     if (coordinator_) coordinator_->receive(now, std::move(upward));
   }
@@ -390,6 +393,7 @@ bool Node::Machine::step(Time now) {
       beat->bulletin.lease_left = std::max(ousted_.clear_at() - clock_.real(), Duration());
     }
     started.date = freshness_.date(clock_.real(), log_.membership().incarnation());
+    extensions_.bar(started.question);
     const Wave& wave = relay_.start(now, std::move(started));
     lease_.note_arrival(clock_.real(), wave);
     hear_alarm(wave);
@@ -418,14 +422,18 @@ void Node::Machine::count(Time now, const Wave& wave, const Tally& tally) {
       upstream_.answer({{wave.id.origin, confirmed->ticket}, confirmed->index});
     }
   } else if (election_.count(now, wall_time(), wave, tally, questions_)) {
-    take_office(now);
+    take_office(now, tally);
   }
 }
 
-void Node::Machine::take_office(Time now) {
+void Node::Machine::take_office(Time now, const Tally& votes) {
+  // A quorum that may lack commits may also lack every daemon that answered the last beats.
+  const Duration quiet =
+      election_.may_lack_commits() ? Duration() : votes.quiet.value_or(Duration());
   coordinator_.emplace(log_, applier_, patience_,
-                       LeaseGrantor(patience_.settings(), clock_, leased_family_), quiet_work_, now,
-                       wall_time(), election_.may_lack_commits());
+                       LeaseGrantor(patience_.settings(), clock_, log_.membership(), roster_dates_,
+                                    leased_family_, quiet),
+                       quiet_work_, now, wall_time(), election_.may_lack_commits());
   drop_lapse(self_.address);
   // Counts from before a longer gap may be of another silence.
   if (in_touch()) coordinator_->inherit(bulletin_, now - bulletin_at_);

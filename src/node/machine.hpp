@@ -20,6 +20,7 @@
 #include "node/lookout.hpp"
 #include "node/node.hpp"
 #include "node/ousted_leases.hpp"
+#include "node/roster_dates.hpp"
 #include "node/running_clock.hpp"
 #include "node/upstream.hpp"
 #include "overlay/relay.hpp"
@@ -59,7 +60,7 @@ class Node::Machine {
   void check_coordinator(Time now);
   void deny_lapse();
   void drop_lapse(Address peer);
-  void take_office(Time now);
+  void take_office(Time now, const Tally& votes);
   [[nodiscard]] bool in_touch() const { return in_touch(clock_.real()); }
   // The coordinator, if it has been heard so lately.
   [[nodiscard]] std::optional<NodeId> heard_within(Time real, Duration span) const;
@@ -91,6 +92,7 @@ class Node::Machine {
   LeaseHolder lease_;
   LeaseExtensions extensions_;
   OustedLeases ousted_;
+  RosterDates roster_dates_;
   Enrolment enrolment_;
   Lookout lookout_;
   Keepalive keepalive_;

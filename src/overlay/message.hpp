@@ -131,11 +131,13 @@ struct Extension {
   Duration asked_at{};  // by the asker's clock
   Duration length{};    // from then on; 0 in an ask
   Index needs;          // the last entry that has ousted any slots, which the asker must have
+  Duration narrow{};    // the part of `length` for which this answer alone is enough
+  NodeId giver{};
 
   [[nodiscard]] bool valid() const {
-    return is_clock_reading(asked_at) && is_clock_reading(length);
+    return is_clock_reading(asked_at) && is_clock_reading(length) && is_clock_reading(narrow);
   }
-  PSET_FIELDS(asker, asked_at, length, needs)
+  PSET_FIELDS(asker, asked_at, length, needs, narrow, giver)
 };
 
 using Body = std::variant<Down, Up, Ping, Pong, Upward, AskAnswer, Pull, Pulled, Testimonies,

@@ -17,13 +17,18 @@ namespace {
 constexpr Duration kDelay = std::chrono::milliseconds(25);
 constexpr Duration kRenewalInterval = std::chrono::milliseconds(100);
 
+// A permit that is running out may be renewed at the last moment.
+Duration time_to_next_look(Time until) {
+  return std::clamp((until - current_time()) / 2, kDelay / 5, kRenewalInterval);
+}
+
 [[noreturn]] void burn(const Permit& permit, pid_t parent) {
   prctl(PR_SET_NAME, "pset-fuse");
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   close(STDIN_FILENO);  // the launcher waits for that socket's end
   Result<SignalTimer> timer = SignalTimer::open(SIGKILL);
   for (Time until = current_time(); timer && getppid() == parent;
-       std::this_thread::sleep_for(kRenewalInterval)) {
+       std::this_thread::sleep_for(time_to_next_look(until))) {
     if (const Time next = permit.until(); next > current_time()) until = next;
     timer->set(std::min(until, current_time() + std::chrono::years(1)) + kDelay);
   }

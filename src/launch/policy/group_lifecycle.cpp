@@ -69,11 +69,11 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
 }
 
 // No bell rings for a lease. A job's first world may meet before its first, and a renewal may come
-// at the last moment.
+// at the last moment. A healthy node always has more of its lease left, and so only ticks.
 Time Machine::deadline() const {
   const Time tick = clocks_.now + kTickInterval;
   if (phase_ != Phase::kRunning) return tick;
-  const Time running_out = leased_until_ - std::max(kTickInterval, policy_.ride_through * 3 / 4);
+  const Time running_out = leased_until_ - std::max(kTickInterval, policy_.ride_through * 2 / 5);
   const Time look = std::clamp(running_out, clocks_.now + kTickInterval / 10, tick);
   return has_lease() ? std::min(look, held_until_.value_or(kNever)) : look;
 }
