@@ -13,6 +13,8 @@ struct Lease {
   Time clear_at;
   Index index;
   NodeId seat{};  // `until` is only for slots of this one
+  // As of `index`, a lost node's writes may still land: see directory/unfenced_nodes.hpp.
+  bool has_unfenced = false;
   bool operator==(const Lease&) const = default;
 };
 

@@ -1,14 +1,20 @@
 // The MPI library's way to the lease. It is no part of the public API.
+#include <cstdlib>
+
 #include "client/handles.hpp"
+#include "local/rank_board.hpp"
 
 // For how long a rank may still run that this version, or an earlier entry, has ousted.
-// PSET_FOREVER while the daemon can't tell. Each answer is a true bound.
+// PSET_FOREVER while the daemon can't tell, or the launcher's --fence-command is due. Each answer
+// is a true bound.
 extern "C" [[gnu::visibility("default")]] int64_t pset_ousted_run_for_ms(pset_process* process,
                                                                          const pset_set* set) {
   using namespace std::chrono;
   return pset::guarded_or<int64_t>(PSET_FOREVER, [&]() -> int64_t {
     const pset::Lease lease = process->link->read_lease().lease;
     if (lease.index < set->set->index) return PSET_FOREVER;
+    const char* const fences = lease.has_unfenced ? std::getenv(pset::kFenceVariable) : nullptr;
+    if (fences != nullptr && *fences == '1') return PSET_FOREVER;
     const auto left = lease.clear_at.time_since_epoch() - steady_clock::now().time_since_epoch();
     return std::max<int64_t>(ceil<milliseconds>(left).count(), 0);
   });

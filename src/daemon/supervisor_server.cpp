@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "daemon/fence_duty.hpp"
 #include "directory/wholeness.hpp"
 #include "local/unix_socket.hpp"
 #include "wire/key.hpp"
@@ -252,6 +253,7 @@ void SupervisorServer::notify(Time now, bool logged, bool news) {
     if (!connection.report) continue;
     notice.number = connection.report->number;
     notice.ranks = connection.report->ranks;
+    notice.fence = fence_duty(node_, connection.report->fenced_set);
     if (!connection.channel.send(notice)) retry_at_ = now + kRetryInterval;
   }
 }

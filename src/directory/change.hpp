@@ -192,10 +192,11 @@ struct Change {
   std::optional<VersionSkip> skip;  // alone in a term's first entry
   std::optional<LeasesOver> leases_over;
   std::vector<CommitRow> commits;  // in place of `kept`, each with the outcome at its position
+  std::vector<NodesFenced> fenced;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
               released, ousted, surrendered, status, slots, in_memory, note, keepers, latecomers,
-              skip, leases_over, commits)
+              skip, leases_over, commits, fenced)
 };
 
 // The job's final status, if this change gives it.

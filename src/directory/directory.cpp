@@ -43,6 +43,7 @@ Result<> Directory::apply(Index index, Duration time, const Change& change) {
   if (!change.attached.empty() || !change.outcomes.empty()) last_outcome_ = index;
   if (change.hold) last_hold_ = index;
   note_losses(change, index);
+  unfenced_.apply(index, change);
   auto repairs = open_repairs_.find_repairs(index, change, view_);
   const bool may_outlive = world_.current && !world_.dispensable.empty();
   const SetPointer world = may_outlive ? view_.find(world_.set.name) : nullptr;
@@ -87,6 +88,7 @@ Result<> Directory::apply_departed(const Departed& departed, Duration time) {
       const std::optional<ProcessRecord> record = processes_.find(id);
       if (Result<> done = processes_.depart(id, departed.cause); !done) return done;
       if (!record) continue;
+      unfenced_.note_departure(record->node, departed.cause);
       if (departed.cause == Cause::kLeft && !record->spare) job_status_.note_leave(record->node);
       if (disbanded_ && departed.cause != Cause::kLeft) {
         disbanded_->lost |= disbanded_->summed ? outlived_sets_.get(id) != 0 : !record->spare;

@@ -10,6 +10,7 @@
 #include "directory/history.hpp"
 #include "directory/open_repairs.hpp"
 #include "directory/process_table.hpp"
+#include "directory/unfenced_nodes.hpp"
 #include "directory/view.hpp"
 #include "directory/world_state.hpp"
 
@@ -70,6 +71,7 @@ class Directory {
   }
   [[nodiscard]] const JobStatus& job_status() const { return job_status_; }
   [[nodiscard]] const OpenRepairs& open_repairs() const { return open_repairs_; }
+  [[nodiscard]] const UnfencedNodes& unfenced() const { return unfenced_; }
   // Of what a launched world's rank 0 was last given to read; nothing if none had any input.
   [[nodiscard]] const std::optional<InputMark>& input() const { return input_; }
   // The last that was committed. It may have been lost since.
@@ -166,6 +168,7 @@ class Directory {
   std::map<NodeId, Address> keepers_;
   OpenRepairs open_repairs_;
   RunTable<uint32_t> latecomers_;  // 1 for each
+  UnfencedNodes unfenced_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
@@ -174,7 +177,7 @@ class Directory {
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
                   disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_,
                   blocks_, in_memory_, suspects_, world_, checkpoint_, on_disk_, keepers_,
-                  open_repairs_, latecomers_)
+                  open_repairs_, latecomers_, unfenced_)
 };
 
 }  // namespace pset

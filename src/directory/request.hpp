@@ -238,6 +238,15 @@ struct Surrender {
   PSET_FIELDS(after, through, node)
 };
 
+// A launcher's word that --fence-command has succeeded for these nodes, and was started after the
+// entry `through`. A later entry may have ousted other ranks there.
+struct NodesFenced {
+  Bitmap nodes;
+  Index through;
+  bool operator==(const NodesFenced&) const = default;
+  PSET_FIELDS(nodes, through)
+};
+
 // How many slots the launcher of the request's node has, so that later nodes can number theirs.
 struct DeclareSlots {
   uint32_t count = 0;
@@ -342,7 +351,7 @@ struct Request {
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
                Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint, WorldNote, Swap,
-               DeclareKeeper>
+               DeclareKeeper, NodesFenced>
       action;
   Epoch seen;  // with an End or a Supervision: the newest that its sender had been given
   PSET_FIELDS(id, base, node, author, action, seen)

@@ -75,9 +75,10 @@ void BoardWriter::stamp(Time now, Time in_touch_until) {
 }
 
 // Readers take these in the opposite order. So `until` is never newer than the seat and index that
-// they get, and `clear_at` is never older.
+// they get, and `clear_at` and `has_unfenced` are never older.
 void BoardWriter::show(const Lease& lease) {
   board().clear_at.store(lease.clear_at - offset_, std::memory_order_release);
+  board().has_unfenced.store(lease.has_unfenced, std::memory_order_release);
   board().lease_index.store(lease.index.value, std::memory_order_release);
   board().lease_seat.store(lease.seat.value, std::memory_order_release);
   board().leased_until.store(lease.until - offset_, std::memory_order_release);
@@ -87,7 +88,8 @@ Lease BoardReader::lease() const {
   const Time until = board().leased_until.load() + clock_offset();
   const NodeId seat(board().lease_seat.load());
   const Index index(board().lease_index.load());
-  return {until, board().clear_at.load() + clock_offset(), index, seat};
+  return {until, board().clear_at.load() + clock_offset(), index, seat,
+          board().has_unfenced.load()};
 }
 
 Result<BoardReader> BoardReader::open(int file) {

@@ -30,6 +30,7 @@ struct BoardLayout {
   std::atomic<uint32_t> lease_seat;
   std::atomic<int32_t> job_status;
   std::atomic<int32_t> final_status;
+  std::atomic<bool> has_unfenced;  // of the Lease
   std::atomic<bool> ended;
   std::atomic<bool> concluded;
   std::atomic<bool> contested;     // a second job has left its mark in the directory

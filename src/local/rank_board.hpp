@@ -8,6 +8,8 @@ namespace pset {
 
 // Holds the memory's path.
 constexpr const char* kBoardVariable = "PSET_WORLD_BOARD";
+// Is 1 if the launcher has a --fence-command, for which a rebuild must wait.
+constexpr const char* kFenceVariable = "PSET_AWAITS_FENCE";
 
 // A handle's claim to a place in the set that it meets on, from a meeting until the next rebuild.
 struct HeldPlace {

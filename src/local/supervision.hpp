@@ -55,9 +55,18 @@ struct Report {
   std::optional<End> loss;
   std::optional<RankExit> exit;  // to be logged
   std::vector<Rank> ranks;
-  std::string memo;  // the last that a Notice had
-  Runs finished;     // as in Supervision; logged with the next stake or exit
-  PSET_FIELDS(number, job, stake, loss, exit, ranks, memo, finished)
+  std::string memo;        // the last that a Notice had
+  Runs finished;           // as in Supervision; logged with the next stake or exit
+  std::string fenced_set;  // the set of a launcher that has a --fence-command
+  PSET_FIELDS(number, job, stake, loss, exit, ranks, memo, finished, fenced_set)
+};
+
+// The unfenced nodes, for the one launcher that is to run its --fence-command. Empty for all
+// others.
+struct FenceDuty {
+  NodesFenced due;
+  std::vector<std::string> hosts;  // the names of those nodes
+  PSET_FIELDS(due, hosts)
 };
 
 // From the daemon.
@@ -75,8 +84,9 @@ struct Notice {
   std::string memo;  // to keep for the next daemon; see daemon/missing_supervisors.hpp
   // Once the job has ended and has a loss: how many nodes' supervisors have yet to report.
   std::optional<uint32_t> unreported;
+  FenceDuty fence;
   PSET_FIELDS(number, logged, job, in_touch, ended, concluded, ranks, clock_offset, held, world,
-              memo, unreported)
+              memo, unreported, fence)
 };
 
 // One end of the socket. It never blocks, and a slow reader misses only outdated messages.

@@ -25,6 +25,8 @@ class SupervisorLink {
   size_t add_rank(Label label);
   void set_session(size_t rank, pid_t session);
   void claim(size_t rank, const supervision::Program& program);
+  // From now on the daemon may give a FenceDuty, if this node has a member of that set.
+  void offer_to_fence(std::string set) { report_.fenced_set = std::move(set); }
   // Makes is_current() false until the daemon has looked again.
   void ask() { ++report_.number; }
 

@@ -370,6 +370,11 @@ class Server {
     return {};
   }
 
+  Result<> carry_out(const Request& /*request*/, const NodesFenced& fenced) {
+    batch_.writer().add({.fenced = {fenced}});
+    return {};
+  }
+
   Result<> carry_out(const Request& request, const Reserve& reserve) {
     if (request.node.value >= kMaxNodes || reserve.report.size() > kMaxReasonBytes) {
       return fail(PSET_BAD_ARGUMENT, "a block needs a node, and a report of {} bytes at most",

@@ -41,8 +41,10 @@ std::vector<CLI::Option*> UnattendedFlags::add_to(CLI::App& app) {
                    "Run for each rank of a hung world, with its process in $PSET_PID"),
           add_text("--health-check", watch_.health_check, "COMMAND",
                    "Run on each node before a world; a node that fails it is swapped"),
+          add_text("--fence-command", watch_.fence_command, "COMMAND",
+                   "Run for the hosts in $PSET_LOST_HOSTS; new ranks wait until it succeeds"),
           add_duration(app, "--command-limit", watch_.command_limit,
-                       "How long each of those two commands may take"),
+                       "How long each of those three commands may take"),
           add_duration(app, "--retry-for", retry_for_,
                        "How long a world that fails soon after a fault is tried again"),
           add_text("--restart-on", restart_on_, "STATUSES",
@@ -62,6 +64,7 @@ std::vector<std::string> UnattendedFlags::words() const {
   if (watch_.progress_output) words.emplace_back("--progress-output");
   add_text("--on-hang", watch_.on_hang);
   add_text("--health-check", watch_.health_check);
+  add_text("--fence-command", watch_.fence_command);
   add_time("--command-limit", watch_.command_limit, launch::Watch().command_limit);
   add_time("--retry-for", retry_for_, kDefaultRetryTime);
   add_text("--restart-on", restart_on_);

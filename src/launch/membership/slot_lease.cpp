@@ -60,7 +60,8 @@ Lease WorldLease::read() {
   if (lease.seat == seat_ || reading.last) until_ = extend_lease(until_, reading);
   if (slots_.empty()) until_ = {};
   // A daemon that has restarted may have yet to apply the entries before this world.
-  return {until_, lease.index >= set_->index ? lease.clear_at : kNever, lease.index};
+  return {until_, lease.index >= set_->index ? lease.clear_at : kNever, lease.index, lease.seat,
+          lease.has_unfenced};
 }
 
 void WorldLease::follow(const View& view) {

@@ -13,6 +13,7 @@
 #include "launch/membership/slot_pool.hpp"
 #include "launch/node/final_status.hpp"
 #include "launch/node/setup.hpp"
+#include "launch/world/fence_command.hpp"
 #include "launch/world/hang_watch.hpp"
 #include "launch/world/peer_waits.hpp"
 #include "launch/world/rank_group.hpp"
@@ -57,6 +58,7 @@ class Launcher {
         leavers_(plan, scratch, supervision),
         crew_(plan, scratch, output, input, leavers_, events_),
         gate_(plan, scratch, output, events_),
+        fence_command_(plan, output, supervision),
         peers_(plan),
         joint_exit_(plan) {}
 
@@ -89,6 +91,7 @@ class Launcher {
       if (plan_.in_place) let_ranks_go();
       gate_.serve(current_time());
       gate_.note_slow_start(current_time(), crew_.start_delay());
+      if (const auto end = fence_command_.serve(current_time())) membership_->end_job(*end);
       serve_watchdog();
       serve_outage(current_time());
       // Before the failures that it may explain.
@@ -313,7 +316,8 @@ class Launcher {
           met && met->world.restarts == handed.restarts)
         met->crashes = handed.crashes;
       // Here, since a Met that is ahead of it in the queue shuts the gate.
-      if (auto* tick = std::get_if<Tick>(&events_.front()); tick && !gate_.is_open())
+      if (auto* tick = std::get_if<Tick>(&events_.front());
+          tick && (!gate_.is_open() || fence_command_.holds_up_ranks(tick->lease)))
         tick->lease.clear_at = kNever;
       if (auto* gone = std::get_if<RanksGone>(&events_.front())) {
         gone->lacked_port = was_port_taken_ || has_root_port_a_listener(machine_.world());
@@ -394,6 +398,7 @@ class Launcher {
     Poller poller;
     poller.add(interfaces_.descriptor(), [] {});
     poller.add(gate_.descriptor(), [] {});
+    poller.add(fence_command_.descriptor(), [] {});
     crew_.watch(poller);
     poller.add(membership_->descriptor(), [] {});
     watch(poller);
@@ -429,6 +434,7 @@ class Launcher {
   Leavers leavers_;
   Crew crew_;
   Gate gate_;
+  FenceCommand fence_command_;
   World rebuilt_;  // in place, the last that our ranks have met on
   std::optional<Watchdog> watchdog_;
   PeerWatch peers_;

@@ -30,8 +30,9 @@ struct Watch {
   Duration progress_limit{};  // 0 for none
   std::string progress_file;
   bool progress_output = false;
-  std::string on_hang;  // a shell command, like the next
+  std::string on_hang;  // a shell command, like the next two
   std::string health_check;
+  std::string fence_command;
   Duration command_limit = std::chrono::seconds(60);
 };
 
