@@ -25,6 +25,12 @@ struct Size {
   [[nodiscard]] uint32_t ranks() const { return nodes * each; }
 };
 
+std::vector<Host> hosts_of(Size size) {
+  std::vector<Host> hosts(size.nodes);
+  for (uint32_t node = 0; node < size.nodes; ++node) hosts[node].address = Address(node + 1);
+  return hosts;
+}
+
 struct Cost {
   double plan_us = 0;
   double meet_us = 0;
@@ -66,7 +72,8 @@ class World {
                const bool dealt = layout == "dealt" && rank < size.ranks();
                return dealt ? rank % size.nodes : rank / size.each;
              }),
-        relays_((processes_ - 1) / size.each + 1, job_.directory) {
+        relays_((processes_ - 1) / size.each + 1, job_.directory),
+        membership_(Address(), Incarnation(), hosts_of(size)) {
     for (uint32_t left = layout == "aged" ? kAgingRepairs : 0; left > 0; --left) {
       for (uint32_t death = 0; death < kAgingDeaths; ++death) kill_one();
       job_.settle();
@@ -164,7 +171,9 @@ class World {
   NextEntry entry_{job_.directory};
   Settings settings_;
   RunningClock clock_{job_.now};
-  LeaseGrantor grantor_{settings_, clock_, family_named(kLaunchersFamily)};
+  Membership membership_;
+  RosterDates dates_{job_.now};
+  LeaseGrantor grantor_{settings_, clock_, membership_, dates_, family_named(kLaunchersFamily), {}};
   std::mt19937 random_{processes_};
 };
 

@@ -23,8 +23,10 @@ supervision::FenceDuty fence_duty(const Node& node, const std::string& set) {
   if (set.empty() || directory.unfenced().nodes().empty() || directory.ended()) return {};
   if (!node.self() || find_fencer(directory, set) != node.self()) return {};
   supervision::FenceDuty duty{.due = directory.unfenced().due()};
-  duty.due.nodes.for_each(
-      [&](NodeId seat) { duty.hosts.push_back(node.roster().host(seat).name); });
+  duty.due.nodes.for_each([&](NodeId seat) {
+    const std::string& name = node.roster().host(seat).name;
+    duty.hosts.push_back(name.substr(0, name.find(':')));
+  });
   return duty;
 }
 

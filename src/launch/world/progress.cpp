@@ -21,7 +21,7 @@ Result<ProgressSigns> ProgressSigns::open(Plan& plan) {
         plan.exported[kProgressVariable] = path_of(marks.file);
       if (plan.in_place) plan.exported[kBoardVariable] = path_of(board.file);
       if (plan.in_place)
-        plan.exported[kFenceVariable] = plan.watch.fence_command.empty() ? "0" : "1";
+        plan.exported[kFenceVariable] = std::string(plan.watch.fence_command.empty() ? "0" : "1");
       plan.marks = &marks.mapping.as<ProgressMarks>();
       plan.board = &board.mapping.as<RankBoard>();
       return ProgressSigns(plan.watch, std::move(marks), std::move(board));

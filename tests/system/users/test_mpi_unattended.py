@@ -1,9 +1,11 @@
 """Hangs, bad nodes and planned moves with the MPI library. The program is hangs.c."""
 
 import json
+import os
 import shutil
 import signal
 import sys
+import time
 
 import pytest
 from harness import BIN, ROOT
@@ -166,6 +168,20 @@ def test_a_node_that_fails_its_health_check_is_swapped(start):
     job = start(*BAD_NODE_1)
     assert moved_in(job, 2) == [2, 3]
     assert "its health check exited with status 3" in job.pset("log").stdout
+
+
+def test_a_rebuild_waits_until_a_lost_host_is_fenced(start):
+    job = start("--fence-command", """echo asked for $PSET_LOST_HOSTS
+        until [ -e go ]; do sleep 0.05; done""")
+    holders(job, 1)
+    job.await_spares()
+    os.kill(int((job.folder / "state/node2/pid").read_text()), signal.SIGKILL)
+    job.launchers[2].kill()
+    job.await_lines(r"asked for 127\.\d+\.\d+\.3$")
+    time.sleep(2)  # longer than any lease, so that a rebuild which did not wait would have returned
+    assert not job.find(r"holds \d+ in coupled@(?!1 )")
+    (job.folder / "go").touch()
+    job.await_lines(r"holds \d+ in coupled@(?!1 )", len(FIRST_RANKS))
 
 
 def test_an_unhealthy_node_stays_if_there_is_no_spare(start):

@@ -26,9 +26,10 @@ class CarrierLoss : public testing::TestWithParam<std::tuple<uint32_t, bool>> {
   static bool is_stopped(Process* rank) {
     return rank->check({"ocean", Version(1)}) != PSET_STATE_UNCHANGED;
   }
-  bool is_anybody_stopped() {
-    const auto lacks_lease = [](const Daemon& daemon) {
-      return daemon.node().lease().until <= daemon.now();
+  // The lease of the `excused` node may be over.
+  bool is_anybody_stopped(std::optional<Machine> excused) {
+    const auto lacks_lease = [&](const Daemon& daemon) {
+      return daemon.machine() != excused && daemon.node().lease().until <= daemon.now();
     };
     return std::ranges::any_of(ranks, is_stopped) || !stage.cluster.select(lacks_lease).empty();
   }
@@ -40,10 +41,13 @@ class CarrierLoss : public testing::TestWithParam<std::tuple<uint32_t, bool>> {
 INSTANTIATE_TEST_SUITE_P(Jobs, CarrierLoss,
                          testing::Combine(testing::Values(3, 4, 9, 40), testing::Bool()));
 
-TEST_P(CarrierLoss, AFlapCostsNoRankNoTouchAndNoLease) {
+TEST_P(CarrierLoss, AFlapCostsNoRankNoTouchAndOnlyItsOwnNodesLease) {
   for (int flap = 0; flap < 8; ++flap) {
-    begin_flap(victim());
-    ASSERT_FALSE(stage.eventually([&] { return is_anybody_stopped(); }, 3s)) << flap;
+    const Machine node = victim();
+    begin_flap(node);
+    ASSERT_FALSE(stage.eventually([&] { return is_anybody_stopped(node); }, 1s + kArpRetry))
+        << flap;
+    ASSERT_FALSE(stage.eventually([&] { return is_anybody_stopped({}); }, 1s)) << flap;
   }
 }
 

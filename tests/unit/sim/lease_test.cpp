@@ -56,13 +56,24 @@ class Leases : public testing::TestWithParam<int> {
 };
 INSTANTIATE_TEST_SUITE_P(Phases, Leases, testing::Values(0, 35, 70));
 
-TEST_P(Leases, LastThroughACutWithinTheRideThrough) {
+TEST_P(Leases, LastThroughABriefCut) {
   for (const Machine machine : {victim, chief}) {
     const Network::CutId cut = stage.cluster.isolate({machine});
-    expect_leases_for(500ms, all);
+    expect_leases_for(300ms, all);
     stage.cluster.mend(cut);
     expect_leases_for(3s, all);
   }
+}
+
+TEST_P(Leases, ACutWithinTheRideThroughEndsOnlyItsOwnNodesAndOnlyWhileItLasts) {
+  for (const Machine machine : {victim, chief}) {
+    const Network::CutId cut = stage.cluster.isolate({machine});
+    expect_leases_for(500ms, stage.cluster.all_but({machine}));
+    stage.cluster.mend(cut);
+    expect_leases_for(100ms, stage.cluster.all_but({machine}));
+    expect_leases_for(3s, all);
+  }
+  EXPECT_EQ(stage.version("ocean"), 1U);
 }
 
 TEST_P(Leases, LastThroughACoordinatorsStallAndAnElectionOnSlowDisks) {
@@ -102,7 +113,10 @@ TEST_P(Leases, EndOnTheCoordinatorsSideOfACut) {
 
 TEST_P(Leases, LastOnANodeWhoseRepliesComeSeveralBeatsLate) {
   hold();
+  stage.cluster.network().set_queue(victim, true, 200ms);
+  expect_leases_for(2s, all);
   stage.cluster.network().set_queue(victim, true, 400ms);
+  expect_leases_for(1s, stage.cluster.all_but({victim}));  // its first ask comes back too late
   expect_leases_for(5s, all);
 }
 
@@ -118,10 +132,8 @@ TEST_P(Leases, TheWaitForASilentNodeCountsFromItsLastReply) {
   const Time struck = stage.daemon(other).now();
   stage.power_off(victim);
   await_version(other, 2);
-  EXPECT_GT(lease(other).clear_at - struck, 1600ms);
-  EXPECT_LT(lease(other).clear_at - struck, 1800ms);
-  ASSERT_TRUE(stage.eventually([&] { return wait(other) == 0s; }));
-  EXPECT_LT(stage.daemon(other).now() - struck, 1s);
+  EXPECT_GT(lease(other).clear_at - struck, kShort + 150ms);
+  EXPECT_LT(lease(other).clear_at - struck, kShort + 300ms);
 }
 
 TEST_P(Leases, APeerThatIsCutOffWithAnOustedNodeIsWaitedForToo) {
