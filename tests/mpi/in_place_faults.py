@@ -81,8 +81,12 @@ def cut(job, dice):
     """A node is cut off, so its lease stops its ranks, and later it comes back."""
     node = dice.choice(job.holders).node
     old_ranks = node.ranks().values()
+    other = next(one for one in job.nodes if one.alive and one is not node)
+    processes = job.ask("status", node=other)["processes"]
     node.cut()
     await_states(old_ranks, "TZ", "the old ranks stop")
+    # They stop before the verdict, and would go on if the node came back in time.
+    eventually(lambda: job.ask("status", node=other)["processes"] < processes, "the verdict")
     time.sleep(dice.uniform(0, 1.5))
     node.heal()
     await_states(old_ranks, "Z", "the old ranks go")

@@ -69,12 +69,15 @@ std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
 }
 
 // No bell rings for a lease. A job's first world may meet before its first, and a renewal may come
-// at the last moment. A healthy node always has more of its lease left, and so only ticks.
+// at the last moment. On a healthy node each renewal comes just before the lease is `running_out`,
+// so the ticks fall in step with the renewals, and pass each on at once without a further look.
 Time Machine::deadline() const {
   const Time tick = clocks_.now + kTickInterval;
   if (phase_ != Phase::kRunning) return tick;
-  const Time running_out = leased_until_ - std::max(kTickInterval, policy_.ride_through * 2 / 5);
-  const Time look = std::clamp(running_out, clocks_.now + kTickInterval / 10, tick);
+  const Time running_out = leased_until_ - std::max(kTickInterval, policy_.ride_through * 13 / 20);
+  const Duration left = has_lease() ? leased_until_ - clocks_.now : Duration();
+  const Duration soonest = std::clamp(left / 8, kTickInterval / 10, kTickInterval);
+  const Time look = std::clamp(running_out, clocks_.now + soonest, tick);
   return has_lease() ? std::min(look, held_until_.value_or(kNever)) : look;
 }
 
