@@ -487,18 +487,4 @@ Time Node::Machine::next_deadline(Time now) const {
                    founding_ ? founding_->deadline() : kNever});
 }
 
-// Longer than an outage within the ride-through, with the time to mend the links after it.
-bool Node::Machine::in_touch(Time real) const {
-  const Settings& settings = patience_.settings();
-  const Duration span =
-      settings.longest_silence() + settings.beat_interval() + patience_.for_election();
-  return heard_within(real, span).has_value();
-}
-
-std::optional<NodeId> Node::Machine::heard_within(Time real, Duration span) const {
-  const std::optional<Contact>& contact = voter_.contact();
-  return contact && real < contact->real_at + span ? std::optional(contact->coordinator)
-                                                   : std::nullopt;
-}
-
 }  // namespace pset

@@ -10,6 +10,20 @@ constexpr Duration kCountLasts = std::chrono::seconds(5);
 
 }  // namespace
 
+// Longer than an outage within the ride-through, with the time to mend the links after it.
+bool Node::Machine::in_touch(Time real) const {
+  const Settings& settings = patience_.settings();
+  const Duration span =
+      settings.longest_silence() + settings.beat_interval() + patience_.for_election();
+  return heard_within(real, span).has_value();
+}
+
+std::optional<NodeId> Node::Machine::heard_within(Time real, Duration span) const {
+  const std::optional<Contact>& contact = voter_.contact();
+  return contact && real < contact->real_at + span ? std::optional(contact->coordinator)
+                                                   : std::nullopt;
+}
+
 NodeStatus Node::Machine::status(Time real) const {
   const bool founding = founding_ && log_.empty();
   // Only candidates count, and a daemon that can't write never stands. If none can write, the last
