@@ -52,6 +52,9 @@ steady reads undo the saving on Decisions.
 **Busy means many sets, and not many rounds.** A budget of ten rounds a second would make one set's barrier loop count as busy, and slow it to ten barriers a second. It would also make 10 meetings
 and 10 commits a second ride, which took 69 ms each in the prototype. So the limit is 40 a second, and one set counts for four at most.
 
+**A small job can afford more rounds.** With one limit for all sizes, 32 sets that met in a loop on three nodes fell to ten meetings a second each, and the tests of snapshots, which age a log that way, timed out.
+A round costs one wake-up on each node, so the limit now grows as the job shrinks below 800 nodes.
+
 **Riders wait inside the planner.** The prototype kept them in a list outside it, where they had no bound, and where the meeting limit did not see their arrivals. Now arrivals count at once, and only a complete meeting's
 outcome waits. Commits wait in the inbox, and go ahead of whatever may end their version. That includes an operator's `pset dead`, which used to refuse them.
 

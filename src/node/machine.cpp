@@ -430,10 +430,12 @@ void Node::Machine::take_office(Time now, const Tally& votes) {
   // A quorum that may lack commits may also lack every daemon that answered the last beats.
   const Duration quiet =
       election_.may_lack_commits() ? Duration() : votes.quiet.value_or(Duration());
-  coordinator_.emplace(log_, applier_, patience_,
-                       LeaseGrantor(patience_.settings(), clock_, log_.membership(), roster_dates_,
-                                    leased_family_, quiet),
-                       quiet_work_, now, wall_time(), election_.may_lack_commits());
+  coordinator_.emplace(
+      log_, applier_, patience_,
+      LeaseGrantor(patience_.settings(), clock_, log_.membership(), roster_dates_, leased_family_,
+                   quiet),
+      quiet_work_.value_or(Pace::quiet_work_of(log_.membership().committed().voters().count())),
+      now, wall_time(), election_.may_lack_commits());
   drop_lapse(self_.address);
   // Counts from before a longer gap may be of another silence.
   if (in_touch()) coordinator_->inherit(bulletin_, now - bulletin_at_);

@@ -75,7 +75,7 @@ class Node::Machine {
   Host self_;
   Duration wall_offset_;
   Family leased_family_;
-  size_t quiet_work_;
+  std::optional<size_t> quiet_work_;
   Outbox outbox_;
   Log log_;
   RunningClock clock_;

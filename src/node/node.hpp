@@ -49,8 +49,8 @@ struct NodeConfig {
   Family leased_family = family_named(kLaunchersFamily);
   // That the daemon has used since its start. It tells a busy coordinator from a starved one.
   std::function<Duration()> processor_time = [] { return Duration(); };
-  bool diskless = false;                 // its log is in memory
-  size_t quiet_work = Pace::kQuietWork;  // the simulator's jobs have too few sets to pass that
+  bool diskless = false;             // its log is in memory
+  std::optional<size_t> quiet_work;  // for the simulator, whose jobs are too small to be busy
 };
 
 struct Applied {

@@ -7,6 +7,8 @@
 namespace pset {
 namespace {
 
+constexpr size_t kLargeJob = 800;  // nodes
+
 // Crashes in one set after another must not starve the other sets.
 constexpr int kLongestWaitInBeats = 3;
 constexpr Duration kWindow = std::chrono::seconds(1);
@@ -14,7 +16,12 @@ constexpr Duration kGapInOneSet = kWindow / 4;
 
 }  // namespace
 
+size_t Pace::quiet_work_of(size_t nodes) {
+  return std::max(kQuietWork, kQuietWork * kLargeJob / std::max<size_t>(nodes, 1));
+}
+
 void Pace::note(Time now, std::string_view set) {
+  while (!recent_.empty() && recent_.front().at + kWindow <= now) recent_.pop_front();
   const Work work{now, hash_bytes(set)};
   const auto has_just_counted = [&](const Work& earlier) {
     return earlier.set == work.set && now < earlier.at + kGapInOneSet;

@@ -13,9 +13,11 @@ namespace pset {
 
 class Pace {
  public:
-  // A job is busy once it has had more than this much routine work in a second. Each set counts at
-  // most four times a second, so ten sets that use meetings as barriers never make it busy.
+  // A job is busy once it has had more than its quiet work in a second. Each set counts at most
+  // four times a second, so ten sets that use meetings as barriers never make it busy.
   static constexpr size_t kQuietWork = 40;
+  // A round wakes every daemon, so a smaller job can afford more of them.
+  [[nodiscard]] static size_t quiet_work_of(size_t nodes);
 
   // `settings` must outlive it.
   Pace(const Settings& settings, size_t quiet_work)
