@@ -25,7 +25,7 @@ The script chose to ignore that step, so its status is the answer. The manual st
 ## The rule
 
 The preloaded library already saw every `wait`. In a wrapper it now also tells of a child that has failed, and of one that has reaped children of its own. If that child never told of them, it was static or lacked the library.
-`/proc` shows that only until the child is reaped, so the library first waits with `WNOWAIT`. It leaves that out in a program with a handler for SIGCHLD, which could take the child between the two waits.
+`/proc` shows that only until the child is reaped, so the library first waits with `WNOWAIT`. It then reaps that very child: a first version waited anew for any, and so sometimes got one that it had not looked at. It leaves the first wait out in a program with a handler for SIGCHLD, which could take the child between the two waits.
 
 The rule made four guesses needless: that a shell's failing Python is a program, that a forked shell which calls `strerror` has failed to redirect, that a complaint to `/dev/null` was expected,
 and that an orphan's 126 or 127 belongs to every rank. The search of a file for the names of `exec` calls stays, since `env -u LD_PRELOAD hostname` hides nothing.

@@ -7,4 +7,7 @@
 | AddressSanitizer refused to start behind a wrapper that set `ASAN_OPTIONS` | Our option was only in that variable | The library also exports `__asan_default_options` |
 | Each exec of a program with 200 MB of constants took 110 ms | They were searched for a static MPI each time | A large program without MPI gets a mark in the world's folder, so a node reads it once in a world. The launcher could have read it instead, but too late for a brief program |
 
+The test of a large program that changes found another bug, once in eight runs: `pset run` gave 135. The launcher mapped running programs to search them, so a script that overwrote one after its exit
+could kill the launcher with SIGBUS. It now reads them.
+
 The tests are in `test_launch_preload.py`.

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "base/descriptor.hpp"
 #include "inject/common/elf_scan.hpp"
@@ -36,18 +37,35 @@ ProgramName name_of(pid_t pid) {
   return {std::filesystem::read_symlink(file_of(pid), gone), state_of(pid).code_bytes};
 }
 
-std::optional<StaticMpi> examine(std::string_view image) {
-  const Linkage linkage = static_mpi_in(image);
-  const std::string_view setting = manager_setting(linkage);
-  return StaticMpi{linkage, is_static(linkage) && memmem(image.data(), image.size(), setting.data(),
-                                                         setting.size() - 1) != nullptr};
+// The file is not mapped: once its process has exited, somebody may overwrite it, and the launcher
+// would then die of SIGBUS.
+std::optional<StaticMpi> examine(const std::string& path) {
+  constexpr size_t kPiece = 1 << 20;
+  constexpr size_t kOverlap = 64;  // longer than any text that is looked for
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string buffer(kPiece + kOverlap, '\0');
+  Linkage linkage = Linkage::kNone;
+  std::set<Linkage> named;
+  for (off_t offset = 0;; offset += kPiece) {
+    const ssize_t size = pread(file.get(), buffer.data(), buffer.size(), offset);
+    if (size < 0) return std::nullopt;
+    if (size == 0) return StaticMpi{linkage, named.contains(linkage)};
+    const std::string_view piece(buffer.data(), size);
+    if (linkage != Linkage::kStaticMpich && is_static(static_mpi_in(piece)))
+      linkage = static_mpi_in(piece);
+    for (const Linkage one : {Linkage::kStaticMpich, Linkage::kStaticOpenMpi}) {
+      const std::string_view setting = manager_setting(one);
+      if (memmem(piece.data(), piece.size(), setting.data(), setting.size() - 1) != nullptr)
+        named.insert(one);
+    }
+  }
 }
 
 // Nothing if the process has gone, or has become another program.
 std::optional<StaticMpi> read_program(pid_t pid, const ProgramName& name) {
   const Descriptor file(open(file_of(pid).c_str(), O_PATH | O_CLOEXEC));
   if (!file || name_of(pid) != name) return std::nullopt;
-  return examine_file(fmt::format("/proc/self/fd/{}", file.get()).c_str(), examine);
+  return examine(fmt::format("/proc/self/fd/{}", file.get()));
 }
 
 // Reads each program once.

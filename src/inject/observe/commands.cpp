@@ -10,6 +10,7 @@
 namespace pset::mend {
 namespace {
 
+PSET_NEXT(wait4);
 PSET_NEXT(waitid);
 PSET_NEXT(sigaction);
 
@@ -40,17 +41,22 @@ Zombie examine(pid_t pid) {
 
 }  // namespace
 
-bool await_command(pid_t which, int options, Zombie& zombie) {
-  if (!is_wrapper() || may_reap_in_handler()) return true;
+pid_t reap(pid_t which, int* status, int options, rusage* usage, Zombie& zombie) {
+  if (!is_wrapper() || may_reap_in_handler()) return next_wait4()(which, status, options, usage);
   const idtype_t type = which > 0 ? P_PID : which == -1 ? P_ALL : P_PGID;
   const auto id = static_cast<id_t>(which == 0 ? ::getpgrp() : std::abs(int64_t{which}));
   const int error = errno;
-  siginfo_t info{};
-  if (next_waitid()(type, id, &info, options | WEXITED | WNOWAIT) != 0 && errno == EINTR)
-    return false;
-  if (info.si_pid != 0 && info.si_code <= CLD_DUMPED) zombie = examine(info.si_pid);
-  errno = error;
-  return true;
+  while (true) {
+    siginfo_t info{};
+    if (next_waitid()(type, id, &info, options | WEXITED | WNOWAIT) != 0) return -1;
+    if (info.si_pid == 0) return 0;
+    zombie = info.si_code <= CLD_DUMPED ? examine(info.si_pid) : Zombie();
+    errno = error;
+    // It must be that child, though another may have exited meanwhile. Only another thread or a
+    // shell's handler can have taken it.
+    const pid_t child = next_wait4()(info.si_pid, status, options | WNOHANG, usage);
+    if (child > 0 || (child < 0 && errno != ECHILD)) return child;
+  }
 }
 
 void tell_of_command(int wait_status, const Zombie& zombie) {

@@ -19,7 +19,6 @@
 namespace pset::mend {
 namespace {
 
-PSET_NEXT(wait4);
 PSET_NEXT(waitid);
 PSET_NEXT(kill);
 PSET_NEXT(killpg);
@@ -30,7 +29,7 @@ PSET_NEXT(execvpe);
 PSET_NEXT(posix_spawn);
 PSET_NEXT(posix_spawnp);
 
-const char* const kOurFile = library_of(reinterpret_cast<const void*>(&next_wait4));
+const char* const kOurFile = library_of(reinterpret_cast<const void*>(&next_waitid));
 
 // The C library reaps these children itself, and does not give their ids.
 int tell_of_unnamed(int status) {
@@ -131,12 +130,11 @@ int spawn(decltype(&::posix_spawn) next, Examine examine, char* const* settings,
 
 PSET_EXPORTED pid_t wait4(pid_t which, int* status, int options, rusage* usage) noexcept {
   Zombie zombie;
-  if (!await_command(which, options, zombie)) return -1;
   int found = 0;
-  const pid_t child = next_wait4()(which, &found, options, usage);
+  const pid_t child = reap(which, &found, options, usage, zombie);
   if (child <= 0) return child;
   if (WIFEXITED(found) || WIFSIGNALED(found)) {
-    tell_of_command(found, zombie.pid == child ? zombie : Zombie());
+    tell_of_command(found, zombie);
     tell(Report::Kind::kReaped, found, child);
     tell_if_missing(found);
   }
