@@ -29,7 +29,7 @@ include(cmake/Targets.cmake)
 set(folders
     src/base src/directory src/layout_file src/planning src/agreement src/detector src/overlay
     src/node src/local src/desk src/wire src/storage src/fence src/client src/daemon src/keep
-    src/inject src/launch src/cli bindings examples packaging)
+    src/flush src/inject src/launch src/cli bindings examples packaging)
 if(PSET_TESTS)
   enable_testing()
   list(APPEND folders tools/sim tools/drill bench tests/unit tests/api tests/bindings tests/fuzz

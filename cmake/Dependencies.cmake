@@ -15,6 +15,7 @@ find_path(PROTOZERO_INCLUDE_DIR protozero/pbf_reader.hpp REQUIRED)
 find_path(OPENSSL_INCLUDE_DIR openssl/evp.h REQUIRED)  # libcrypto is loaded at run time
 find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)
 pkg_check_modules(hwloc REQUIRED IMPORTED_TARGET hwloc>=2.1)
+pkg_check_modules(archive REQUIRED IMPORTED_TARGET libarchive>=3.3)
 if(PSET_PMIX)
   pkg_check_modules(pmix REQUIRED IMPORTED_TARGET pmix)
 endif()

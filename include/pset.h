@@ -172,6 +172,22 @@ pset_status pset_commit(pset_process* process, const char* name, uint64_t versio
  * PSET_BAD_ARGUMENT if the files are too large, or one is still open for writing. */
 pset_status pset_keep(int64_t number);
 
+typedef enum pset_keep_level { PSET_IN_MEMORY = 0, PSET_ON_DISK = 1 } pset_keep_level;
+
+/* Waits until checkpoint `number`, which this rank has sealed, or a later one is committed in
+ * memory, or is on disk under --flush. PSET_ON_DISK asks for that flush. `reached`, unless it is
+ * NULL, gets the number of the one that is. With PSET_NO_VALUE as `number` it only looks, and gives
+ * PSET_NO_VALUE if there is none. It needs no attachment and no barrier. PSET_NOT_FOUND if the
+ * checkpoint was skipped or dropped. PSET_SYSTEM_ERROR if its flush has failed. */
+pset_status pset_keep_wait(int64_t number, pset_keep_level level, int64_t timeout_ms,
+                           int64_t* reached);
+
+/* Under --flush: gives up every checkpoint from `number` on, and restarts the world from the newest
+ * before it. PSET_NO_VALUE means the last committed. Any number of ranks may call it, and the world
+ * goes back once. It returns when this world is over, so only ranks of the MPI library go on, and
+ * must then rebuild. PSET_NOT_FOUND, with no change, if no checkpoint would be left. */
+pset_status pset_keep_reject(int64_t number, const char* reason);
+
 /* For a program that `pset launch` started: the result of the meeting that made its MPI world, read
  * from $PSET_WORLD_FILE. It needs no attachment. A rank in `set` is a rank in MPI_COMM_WORLD. */
 pset_status pset_world(pset_result* result);

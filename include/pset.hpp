@@ -160,6 +160,24 @@ inline bool keep(int64_t number) {
   return status == PSET_OK;
 }
 
+// Waits until that checkpoint or a later one has reached the level, and gives its number. Nothing
+// if it was skipped or dropped.
+inline std::optional<int64_t> keep_wait(int64_t number, pset_keep_level level,
+                                        Timeout timeout = kForever) {
+  int64_t reached = PSET_NO_VALUE;
+  const pset_status status = pset_keep_wait(number, level, timeout.count(), &reached);
+  if (status != PSET_NOT_FOUND) detail::check(status);
+  return reached == PSET_NO_VALUE ? std::nullopt : std::optional<int64_t>(reached);
+}
+// The number of the last checkpoint at that level, if there is one.
+inline std::optional<int64_t> kept(pset_keep_level level) {
+  return keep_wait(PSET_NO_VALUE, level);
+}
+// Gives up the checkpoints from that number on, and restarts the world.
+inline void keep_reject(int64_t number = PSET_NO_VALUE, const std::string& reason = "") {
+  detail::check(pset_keep_reject(number, reason.c_str()));
+}
+
 // The meeting that made this program's MPI world.
 inline Result world() { return detail::call(pset_world); }
 inline void world_save(const Result& met, int descriptor) {

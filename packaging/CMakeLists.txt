@@ -13,7 +13,7 @@ function(install_pkgconfig name)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${name}.pc DESTINATION ${pkgconfig_dir} ${ARGN})
 endfunction()
 
-install(TARGETS psetd pset_command)
+install(TARGETS psetd pset_command pset-flush)
 # sbatch looks for a script on PATH.
 install(PROGRAMS ${PROJECT_SOURCE_DIR}/examples/slurm/job.sbatch TYPE BIN RENAME pset.sbatch)
 install(TARGETS pset-preload pset-exits LIBRARY DESTINATION ${CMAKE_INSTALL_BINDIR})

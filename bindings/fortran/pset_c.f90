@@ -180,6 +180,18 @@ module pset_c
       import
       integer(c_int64_t), value :: number
     end function
+    integer(c_int) function c_keep_wait(number, level, timeout_ms, reached) &
+        bind(c, name='pset_keep_wait')
+      import
+      integer(c_int64_t), value :: number, timeout_ms
+      integer(c_int), value :: level
+      integer(c_int64_t), intent(out) :: reached
+    end function
+    integer(c_int) function c_keep_reject(number, reason) bind(c, name='pset_keep_reject')
+      import
+      integer(c_int64_t), value :: number
+      character(kind=c_char), intent(in) :: reason(*)
+    end function
     integer(c_int) function c_world(result) bind(c, name='pset_world')
       import
       type(c_result), intent(out) :: result

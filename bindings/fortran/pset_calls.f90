@@ -7,7 +7,8 @@ module pset_calls
   public :: pset_use_family, pset_attach, pset_leave, pset_rejoin, pset_detach, pset_end
   public :: pset_id, pset_job, pset_heartbeat, pset_describe
   public :: pset_latest, pset_lookup, pset_history, pset_wait, pset_check, pset_follow
-  public :: pset_meet, pset_rebuild, pset_rebuild_any, pset_offer, pset_commit, pset_keep
+  public :: pset_meet, pset_rebuild, pset_rebuild_any, pset_offer, pset_commit
+  public :: pset_keep, pset_keep_wait, pset_keep_reject
   public :: pset_world, pset_world_save, pset_progress, pset_publish
 
 contains
@@ -234,6 +235,24 @@ contains
     status = c_keep(number)
     ! A skipped checkpoint is no reason to stop the program.
     if (present(ierr) .or. status /= PSET_TIMED_OUT) call report(status, ierr)
+  end subroutine
+
+  subroutine pset_keep_wait(number, level, reached, timeout_ms, ierr)
+    integer(int64), intent(in) :: number
+    integer, intent(in) :: level
+    integer(int64), intent(out), optional :: reached
+    integer, intent(in), optional :: timeout_ms
+    integer, intent(out), optional :: ierr
+    integer(int64) :: found
+    call report(c_keep_wait(number, level, c_timeout(timeout_ms), found), ierr)
+    if (present(reached)) reached = found
+  end subroutine
+
+  subroutine pset_keep_reject(number, reason, ierr)
+    integer(int64), intent(in) :: number
+    character(*), intent(in) :: reason
+    integer, intent(out), optional :: ierr
+    call report(c_keep_reject(number, to_c(reason)), ierr)
   end subroutine
 
   subroutine pset_world(set, view, least, meeting, ierr)

@@ -28,6 +28,9 @@ module pset_types
     enumerator :: PSET_REPAIR_REPLACE = 0, PSET_REPAIR_SHRINK, PSET_REPAIR_REPLACE_LAUNCH
   end enum
   enum, bind(c)
+    enumerator :: PSET_IN_MEMORY = 0, PSET_ON_DISK
+  end enum
+  enum, bind(c)
     enumerator :: PSET_UNION = 0, PSET_INTERSECTION, PSET_DIFFERENCE
   end enum
 

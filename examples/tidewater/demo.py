@@ -125,6 +125,18 @@ def show_in_memory(programs: Path, folder: Path) -> bool:
         say("Killing node 0; its ranks' files are also in the memory of node 2")
         job.kill_launched_node(0)
         job.await_line("starting from step [1-9]")
+        if not compare(expected, result(job)):
+            return False
+    say("The same with --flush, as a chain of two jobs")
+    flags = ["--keep", "1M", "--flush", str(folder / "kept")]
+    with launch(programs, folder / "in-memory-first", [model, "100"], *flags) as job:
+        job.await_line("sealed step 20")
+        say("Ending the job with 75, for a requeue; pset flushes its last checkpoint to disk")
+        job.ask("end", "--status", "75")
+        job.finish()
+    say("The next job has the same flags")
+    with launch(programs, folder / "in-memory-second", [model, "0"], *flags) as job:
+        job.await_line("starting from step [1-9]")
         return compare(expected, result(job))
 
 

@@ -83,6 +83,7 @@ void add_status(Commands& commands);
 void add_top(Commands& commands);
 void add_controls(Commands& commands);
 void add_world(Commands& commands);
+void add_kept(Commands& commands);
 void add_recover(Commands& commands);
 void add_log(Commands& commands);
 void add_save_log(Commands& commands);

@@ -28,6 +28,8 @@ int main(int argc, char** argv) {
   add_controls(commands);
   add_world(commands);
   add_recover(commands);
+  commands.begin_group("Checkpoints on disk");
+  add_kept(commands);
   commands.begin_group("History, also after the job");
   add_log(commands);
   add_save_log(commands);

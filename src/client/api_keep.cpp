@@ -1,36 +1,67 @@
-// A rank's call to its launcher, to seal a checkpoint.
+// A rank's calls to its launcher, about checkpoints.
 #include <cstdlib>
 
 #include "client/handles.hpp"
+#include "directory/limits.hpp"
 #include "local/seal.hpp"
 #include "local/unix_socket.hpp"
 
 using namespace pset;
 
+namespace {
+
+// Gives the number that a wait has reached.
+Result<int64_t> ask_launcher(seal::Request request) {
+  const char* variable = std::getenv("PSET_KEEP");
+  if (!variable || !*variable) {
+    return fail(PSET_NOT_FOUND, "PSET_KEEP is not set: `pset launch --keep` did not start this");
+  }
+  std::error_code missing;
+  const std::filesystem::path folder = std::filesystem::weakly_canonical(variable, missing);
+  request.rank = static_cast<uint32_t>(std::strtoul(folder.filename().c_str(), nullptr, 10));
+  return connect_at(folder.parent_path(), seal::kSocketName)
+      .map_error([&](const Error& error) {
+        if (exists(folder.parent_path() / seal::kSocketName, missing) &&
+            error.status == PSET_UNREACHABLE) {
+          return Error{seal::Reply().status, seal::Reply().message};
+        }
+        return Error{error.status, fmt::format("no launcher serves {}; it may have been removed",
+                                               folder.string())};
+      })
+      .and_then([&](const Descriptor& socket) {
+        seal::send_last(socket, encode(request));
+        return decode<seal::Reply>(seal::receive_all(socket));
+      })
+      .and_then([](const seal::Reply& reply) -> Result<int64_t> {
+        if (reply.status == PSET_OK) return reply.reached;
+        return fail(reply.status, "{}", reply.message);
+      });
+}
+
+}  // namespace
+
 pset_status pset_keep(int64_t number) {
+  return guarded([&] { return ask_launcher({.number = number}).map([](int64_t /*none*/) {}); });
+}
+
+pset_status pset_keep_wait(int64_t number, pset_keep_level level, int64_t timeout_ms,
+                           int64_t* reached) {
   return guarded([&]() -> Result<> {
-    const char* variable = std::getenv("PSET_KEEP");
-    if (!variable || !*variable) {
-      return fail(PSET_NOT_FOUND, "PSET_KEEP is not set: `pset launch --keep` did not start this");
-    }
-    std::error_code missing;
-    const std::filesystem::path folder = std::filesystem::weakly_canonical(variable, missing);
-    const auto rank = static_cast<uint32_t>(std::strtoul(folder.filename().c_str(), nullptr, 10));
-    return connect_at(folder.parent_path(), seal::kSocketName)
-        .map_error([&](const Error& error) {
-          if (exists(folder.parent_path() / seal::kSocketName, missing) &&
-              error.status == PSET_UNREACHABLE) {
-            return Error{seal::Reply().status, seal::Reply().message};
-          }
-          return Error{error.status, fmt::format("no launcher serves {}; it may have been removed",
-                                                 folder.string())};
-        })
-        .and_then([&](const Descriptor& socket) {
-          seal::send_last(socket, encode(seal::Request{rank, number}));
-          return decode<seal::Reply>(seal::receive_all(socket));
-        })
-        .and_then([](const seal::Reply& reply) {
-          return reply.status == PSET_OK ? Result<>() : fail(reply.status, "{}", reply.message);
+    if (reached) *reached = PSET_NO_VALUE;
+    if (level != PSET_IN_MEMORY && level != PSET_ON_DISK)
+      return fail(PSET_BAD_ARGUMENT, "the level must be PSET_IN_MEMORY or PSET_ON_DISK");
+    const auto verb = level == PSET_ON_DISK ? seal::Verb::kAwaitDisk : seal::Verb::kAwaitMemory;
+    return ask_launcher({.number = number, .verb = verb, .timeout_ms = timeout_ms})
+        .map([&](int64_t found) {
+          if (reached) *reached = found;
         });
+  });
+}
+
+pset_status pset_keep_reject(int64_t number, const char* reason) {
+  return guarded([&] {
+    std::string text(std::string_view(reason ? reason : "").substr(0, kMaxReasonBytes));
+    return ask_launcher({.number = number, .verb = seal::Verb::kReject, .reason = std::move(text)})
+        .map([](int64_t /*none*/) {});
   });
 }

@@ -231,6 +231,7 @@ admin::Status Daemon::status(const admin::GetStatus& asked) const {
                        runner_->end_nearby(),
                        runner_->next_run_shows()};
   add_node_status(status, runner_->node(), current_time(), asked.roster);
+  if (status.flush.open && !asked.tar_files) status.flush.open->files.clear();
   if (status.self && !status.disk_error.empty()) status.voteless.set(*status.self);
   status.counters.retransmissions = runner_->transport().count_retransmissions();
   status.last_read = runner_->last_read(asked.spare);

@@ -40,6 +40,11 @@ bool Departure::is_needed(Time now, const Node& node, Duties duties) {
   if (duties.owes_result && now < relays_until_) return true;
   // The job's status needs a majority.
   if (node.directory().job_status().is_pending() && now < hopes_until_) return true;
+  // A last flush goes through the log. Once its launcher has gone, the relays' time ends this.
+  if (!node.directory().flush().is_settled(Occasion::kLastCopy) && !node.directory().concluded() &&
+      now < relays_until_ && now < hopes_until_) {
+    return true;
+  }
   // No world can follow the job's end, so from then on ranks need no majority.
   if (node.directory().ended()) return duties.has_launcher;
   if (ranks_.index != node.applied()) ranks_ = find_ranks(node);

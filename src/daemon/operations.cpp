@@ -162,7 +162,9 @@ std::optional<Result<>> Operations::advance(Time now, Pending& pending, const Ef
   const auto* request = std::get_if<Request>(&pending.action);
   const bool bears_on_status =
       request != nullptr && (std::holds_alternative<End>(request->action) ||
-                             std::holds_alternative<Hold>(request->action));
+                             std::holds_alternative<Hold>(request->action) ||
+                             std::holds_alternative<MemoryCheckpoint>(request->action) ||
+                             std::holds_alternative<FlushNote>(request->action));
   if (bears_on_status ? node_.directory().concluded() : node_.directory().ended())
     return fail(PSET_ENDED, "the job has ended");
   if (now < pending.give_up()) return std::nullopt;

@@ -65,6 +65,7 @@ void add_directory(admin::Status& status, const Directory& directory) {
     }
   }
   status.in_memory = directory.in_memory();
+  status.flush = directory.flush();
   status.drained = directory.drained();
   status.ended = directory.concluded();
   if (!status.ended) status.ending = directory.ended();

@@ -193,10 +193,11 @@ struct Change {
   std::optional<LeasesOver> leases_over;
   std::vector<CommitRow> commits;  // in place of `kept`, each with the outcome at its position
   std::vector<NodesFenced> fenced;
+  std::optional<FlushNote> flush;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
               released, ousted, surrendered, status, slots, in_memory, note, keepers, latecomers,
-              skip, leases_over, commits, fenced)
+              skip, leases_over, commits, fenced, flush)
 };
 
 // The job's final status, if this change gives it.

@@ -239,7 +239,10 @@ Result<> Directory::apply_controls(const Change& change) {
   if (change.in_memory && change.in_memory->follows(in_memory_)) {
     in_memory_ = change.in_memory;
     if (in_memory_->fate == MemoryCheckpoint::Fate::kLost) checkpoint_ = on_disk_;
+    if (in_memory_->fate == MemoryCheckpoint::Fate::kCommitted)
+      flush_.note_commit({in_memory_->id, in_memory_->ranks});
   }
+  if (change.flush) flush_.apply(*change.flush, world_.set.version);
   for (const auto& [address, node] : change.keepers) keepers_[node] = address;
   if (!change.drain) return {};
   const Drain& drain = *change.drain;

@@ -7,6 +7,7 @@
 #include "base/bitmap.hpp"
 #include "directory/blocks.hpp"
 #include "directory/fault_memory.hpp"
+#include "directory/flush_state.hpp"
 #include "directory/history.hpp"
 #include "directory/open_repairs.hpp"
 #include "directory/process_table.hpp"
@@ -76,6 +77,7 @@ class Directory {
   [[nodiscard]] const std::optional<InputMark>& input() const { return input_; }
   // The last that was committed. It may have been lost since.
   [[nodiscard]] const std::optional<MemoryCheckpoint>& in_memory() const { return in_memory_; }
+  [[nodiscard]] const FlushState& flush() const { return flush_; }
   // Each node's last DeclareKeeper.
   [[nodiscard]] const std::map<NodeId, Address>& keepers() const { return keepers_; }
   // As launchers have declared them. It is empty once the layout's sets all exist.
@@ -169,6 +171,7 @@ class Directory {
   OpenRepairs open_repairs_;
   RunTable<uint32_t> latecomers_;  // 1 for each
   UnfencedNodes unfenced_;
+  FlushState flush_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
@@ -177,7 +180,7 @@ class Directory {
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
                   disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_,
                   blocks_, in_memory_, suspects_, world_, checkpoint_, on_disk_, keepers_,
-                  open_repairs_, latecomers_, unfenced_)
+                  open_repairs_, latecomers_, unfenced_, flush_)
 };
 
 }  // namespace pset

@@ -58,6 +58,7 @@ Urgency urgency_of(const Request& request) {
                                [](const Keep&) { return Urgency::kChange; },
                                [](const Reserve&) { return Urgency::kChange; },
                                [](const MemoryCheckpoint&) { return Urgency::kChange; },
+                               [](const FlushNote&) { return Urgency::kChange; },
                                [](const auto&) { return Urgency::kUrgent; }},
                     request.action);
 }

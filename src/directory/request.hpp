@@ -7,6 +7,7 @@
 
 #include "base/bitmap.hpp"
 #include "base/runs.hpp"
+#include "directory/flush_note.hpp"
 
 namespace pset {
 
@@ -351,7 +352,7 @@ struct Request {
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
                Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint, WorldNote, Swap,
-               DeclareKeeper, NodesFenced>
+               DeclareKeeper, NodesFenced, FlushNote>
       action;
   Epoch seen;  // with an End or a Supervision: the newest that its sender had been given
   PSET_FIELDS(id, base, node, author, action, seen)

@@ -24,11 +24,11 @@ tl::unexpected<Error> cannot_read(const fs::path& path, int reason = errno) {
 }
 
 // A read lease is granted only while nobody has the file open or mapped for writing.
-Result<> check_closed(const fs::path& path, nlink_t names) {
+Result<> check_closed(const fs::path& path, bool is_lent) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (!file) return cannot_read(path);
   // A write by its other name would put a later step's bytes into the checkpoint.
-  if (struct stat facts{}; fstat(file.get(), &facts) == 0 && facts.st_nlink > names)
+  if (struct stat facts{}; !is_lent && fstat(file.get(), &facts) == 0 && facts.st_nlink > 1)
     return fail(PSET_BAD_ARGUMENT, "{} is a hard link; copy or move the file", path.string());
   fcntl(file.get(), F_SETSIG, SIGURG);  // a broken lease would otherwise kill us with SIGIO
   if (fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0) return {};
@@ -168,6 +168,9 @@ Result<Listing> list_finished(const fs::path& folder, uint64_t limit_bytes,
   std::set<uint64_t> lent;
   for (const Listing::Entry& entry : list_folder(lender).value_or(Listing()).entries)
     lent.insert(entry.inode);
+  for (const Listing::Entry& entry :
+       list_folder(folder.parent_path() / "last").value_or(Listing()).entries)
+    lent.erase(entry.inode);
   return list_folder(folder).and_then([&](Listing listing) -> Result<Listing> {
     if (listing.bytes() > limit_bytes) {
       return fail(PSET_BAD_ARGUMENT, "{} holds {} bytes, and --keep allows {}", folder.string(),
@@ -176,7 +179,7 @@ Result<Listing> list_finished(const fs::path& folder, uint64_t limit_bytes,
     Result<> closed;
     for (const Listing::Entry& entry : listing.entries) {
       if (closed && S_ISREG(entry.mode))
-        closed = check_closed(folder / entry.path, 1 + lent.count(entry.inode));
+        closed = check_closed(folder / entry.path, lent.contains(entry.inode));
     }
     return closed.map([&] { return std::move(listing); });
   });

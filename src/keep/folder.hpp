@@ -49,7 +49,7 @@ struct Span {
 [[nodiscard]] Result<Listing> list_folder(const std::filesystem::path& folder);
 // Fails with PSET_BAD_ARGUMENT if it holds more than `limit_bytes`, anything but files and folders,
 // a hard link, or a file that is open for writing, whose end may still be in a program's buffer.
-// A file's other name in `lender` does not count as a link: see link_files().
+// A file of `lender` that has been moved out of `last` is no link, though parts have names for it.
 [[nodiscard]] Result<Listing> list_finished(const std::filesystem::path& folder,
                                             uint64_t limit_bytes,
                                             const std::filesystem::path& lender = {});

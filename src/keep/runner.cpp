@@ -93,7 +93,10 @@ News Runner::take_news(Duration elapsed) {
 
 std::map<std::string, std::string> Runner::variables_for(uint32_t rank) const {
   std::map<std::string, std::string> variables{{"PSET_KEEP", home_of(rank)}};
-  if (restored_) variables["PSET_KEPT"] = std::to_string(restored_->number);
+  if (const std::optional<int64_t> number = kept_number()) {
+    variables["PSET_KEPT"] = std::to_string(*number);
+    variables["PSET_KEPT_FROM"] = restored_ ? "memory" : "disk";
+  }
   return variables;
 }
 
@@ -149,9 +152,11 @@ void Runner::on(const Send& send) {
 void Runner::on(const Committed& committed) {
   store_.note_committed(committed.id);
   news().committed = committed.id;
+  note_commit(committed.id);
 }
 
 void Runner::on(const Drop& drop) {
+  if (settings_.disk) settings_.disk->hold(drop.part);
   store_.forget(drop.part);
   discard(store_.path_of(drop.part));
   if (drop.part.id == restored_) discard(home_of(drop.part.rank) / "last");
@@ -161,9 +166,10 @@ void Runner::on(const StartRanks& start) {
   store_.note_started(set_.version);
   threads_.spawn([=, this] {
     Result<> made = make_homes(start.last);
+    if (made && !start.last) made = restore_from_disk();
     step([&] {
       restored_ = start.last;
-      const std::string number = std::to_string(start.last ? start.last->number : PSET_NO_VALUE);
+      const std::string number = std::to_string(kept_number().value_or(PSET_NO_VALUE));
       if (made && symlink(number.c_str(), keep_folders::kept_link_in(homes_).c_str()) != 0)
         made = fail_errno("write in " + homes_.string());
       ready_ = made.has_value();
@@ -243,7 +249,7 @@ void Runner::recall() {
     const Result<admin::Status> status = declare(settings_);
     if (!status || status->world.set.version < set_.version) continue;
     glanced_ = status->applied;
-    return step([&] { machine_.recalled(last_in(*status)); });
+    return step([&] { machine_.recalled(distrusted(last_in(*status), status->flush)); });
   } while (threads_.pause());
 }
 
@@ -259,7 +265,7 @@ void Runner::record(const MemoryCheckpoint& checkpoint) {
     if (last && last->id == checkpoint.id && last->fate == checkpoint.fate) break;
     // The log takes nothing once the job has its status. But no world follows, so our word is
     // enough.
-    if (status && (status->ended || status->ending) && status->world.set == set_) break;
+    if (status && status->ended && status->world.set == set_) break;
   }
   step([&] { machine_.recorded(); });
 }
@@ -284,6 +290,7 @@ void Runner::serve_rank(Descriptor socket) {
   const uint32_t rank = request->rank;
   if (!cast_.at_start.contains(rank))
     return answer(socket, fail(PSET_NOT_FOUND, "rank {} does not run on this node", rank));
+  if (request->verb != seal::Verb::kSeal) return serve_question(socket, *request);
   fs::path lender;
   step([&] { lender = restored_ ? store_.path_of({*restored_, rank}) : ""; });
   Result<Listing> listing = list_finished(home_of(rank) / "next", settings_.limit_bytes, lender);

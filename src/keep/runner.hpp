@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <future>
 #include <mutex>
 
@@ -15,6 +16,7 @@
 #include "keep/store.hpp"
 #include "keep/transfer.hpp"
 #include "local/admin.hpp"
+#include "local/seal.hpp"
 
 namespace pset::keep {
 
@@ -98,6 +100,21 @@ class Runner {
   [[nodiscard]] Result<Checksum> put(const Copy& copy, std::optional<Checksum> known);
   [[nodiscard]] Result<Checksum> receive(Link& link, const Put& put);
 
+  // These are in runner_disk.cpp. The first needs the lock, and the others run on threads.
+  void note_commit(CheckpointId id);
+  [[nodiscard]] std::optional<MemoryCheckpoint> distrusted(std::optional<MemoryCheckpoint> last,
+                                                           const FlushState& disk) const;
+  [[nodiscard]] Result<> restore_from_disk();
+  void serve_question(const Descriptor& socket, const seal::Request& request);
+  [[nodiscard]] Result<CheckpointId> await_commit(const seal::Request& request,
+                                                  const DiskTier::Patience& patience);
+  [[nodiscard]] Result<int64_t> await_disk(const seal::Request& request,
+                                           const DiskTier::Patience& patience);
+  [[nodiscard]] Result<> reject(const seal::Request& request) const;
+
+  [[nodiscard]] std::optional<int64_t> kept_number() const {
+    return restored_ ? restored_->number : from_disk_;
+  }
   // As in Intake.
   [[nodiscard]] bool spares_ranks(uint64_t footprint, uint64_t bytes_left) const;
   [[nodiscard]] bool fits_its_rank(const Part& part) const;
@@ -112,6 +129,7 @@ class Runner {
   Descriptor ranks_;  // it listens
   Descriptor bell_;
   std::optional<CheckpointId> restored_;  // it is set before ready_
+  std::optional<int64_t> from_disk_;      // so is this number, of what was restored from there
   std::atomic<bool> ready_ = false;
   // The last entry that the daemon has shown. A seal that is dated too early only favours the disk.
   std::atomic<Index> glanced_;
@@ -122,6 +140,8 @@ class Runner {
   std::map<uint32_t, Caller> callers_;
   std::map<std::filesystem::path, std::shared_future<void>> moves_;  // until it is discarded
   std::map<CheckpointId, Index> sealed_at_;  // by rank 0, until it is recorded
+  std::optional<CheckpointId> last_commit_;  // or what was restored from memory
+  std::condition_variable committed_;
   bool told_of_roles_ = false;
   bool watches_neighbours_ = false;
   std::atomic<bool> has_neighbour_left_ = false;

@@ -51,7 +51,7 @@ std::vector<std::string> Runner::farewell() {
         "sealed and copied",
         *number));
   }
-  if (store_.holdings().contains({committed, 0})) {
+  if (!settings_.disk && store_.holdings().contains({committed, 0})) {
     lines.push_back(fmt::format("checkpoint {} is only in memory, and is given up with the job",
                                 committed.number));
   }

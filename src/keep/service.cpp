@@ -22,6 +22,7 @@ Service::~Service() {
   end();
   server_.reset();
   runners_.clear();
+  disk_.reset();
   remove_folder(store_->root());
 }
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "directory/request.hpp"
+#include "keep/disk_tier.hpp"
 #include "keep/roles.hpp"
 #include "keep/settings.hpp"
 #include "keep/threads.hpp"
@@ -32,19 +33,28 @@ struct News {
 struct Cast {
   std::map<uint32_t, Role> at_start;          // by rank
   std::function<Role(uint32_t rank)> latest;  // for any thread
+  bool is_last_chance = false;                // one more crash would end the job
 };
 
 class Deposits;
 class Handover;
 class Runner;
 class Server;
-class Store;
 
 class Service {
  public:
   // `root` is a folder in memory, which goes with the service.
   Service(Settings settings, std::filesystem::path root, uint32_t slots);
   ~Service();
+  // Makes the checkpoints' tier on disk, before any world. It gets the store as its last argument.
+  template <class Tier, class... Arguments>
+  Tier& add_disk(Arguments... arguments) {
+    auto tier = std::make_unique<Tier>(std::move(arguments)..., *store_);
+    Tier& made = *tier;
+    settings_.disk = &made;
+    disk_ = std::move(tier);
+    return made;
+  }
   // Begins to listen, and tells the log where. Call it first.
   [[nodiscard]] Result<> open();
 
@@ -83,6 +93,7 @@ class Service {
   Settings settings_;
   const uint32_t slots_;
   std::unique_ptr<Store> store_;
+  std::unique_ptr<DiskTier> disk_;
   std::unique_ptr<Deposits> deposits_;
   mutable std::mutex mutex_;  // for changes of the next, which the server reads
   // The last is the present world's. The others wait for their threads to end.

@@ -9,6 +9,7 @@
 
 #include "agreement/snapshot.hpp"
 #include "base/bitmap.hpp"
+#include "directory/flush_state.hpp"
 #include "directory/layout.hpp"
 #include "directory/request.hpp"
 #include "directory/reserves.hpp"
@@ -21,9 +22,10 @@ namespace pset::admin {
 
 // Answered at once, from what this daemon knows.
 struct GetStatus {
-  bool roster = false;  // also fill in Status::roster and reserves
-  ProcessId spare;      // of which to fill in Status::last_read
-  PSET_FIELDS(roster, spare)
+  bool roster = false;     // also fill in Status::roster and reserves
+  ProcessId spare;         // of which to fill in Status::last_read
+  bool tar_files = false;  // also fill in those of the open flush
+  PSET_FIELDS(roster, spare, tar_files)
 };
 
 // Mints a job id and begins the job. Answered when its fate is known, which can take `patience`
@@ -48,7 +50,7 @@ struct ForceRecovery {};
 // Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
 struct Submit {
   std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput, DeclareSlots, MemoryCheckpoint,
-               WorldNote, Swap, DeclareKeeper, NodesFenced>
+               WorldNote, Swap, DeclareKeeper, NodesFenced, FlushNote>
       action;
   Duration patience{};  // for slow disks: it waits so long for the outcome, while it has a quorum
   PSET_FIELDS(action, patience)
@@ -172,6 +174,7 @@ struct Status {
   bool has_results_at_stake = false;  // on some node, as while a rank that has left still runs
   std::optional<InputMark> input;
   std::optional<MemoryCheckpoint> in_memory;
+  FlushState flush;
   WorldState world;
   std::optional<WorldCheckpoint> checkpoint;
   std::optional<WorldCheckpoint> on_disk;
@@ -191,7 +194,7 @@ struct Status {
               listed, seats, since_in_touch, hindrance, voteless, unsure, end_nearby,
               next_run_shows, last_read, input, stays_for_ranks, ending, supervised, slots_before,
               in_memory, world, checkpoint, on_disk, keeper, standstill, deserted,
-              has_results_at_stake)
+              has_results_at_stake, flush)
 };
 
 struct Failure {

@@ -1,6 +1,6 @@
-// What a rank asks of its launcher to seal a checkpoint. $PSET_KEEP is a folder that is named after
-// the rank, and the socket lies beside it. A connection carries one request, ended by closing that
-// direction, and then one reply.
+// What a rank asks of its launcher to seal a checkpoint, to wait for one or to reject one.
+// $PSET_KEEP is a folder that is named after the rank, and the socket lies beside it. A connection
+// carries one request, ended by closing that direction, and then one reply.
 #pragma once
 
 #include <string>
@@ -12,17 +12,23 @@ namespace pset::seal {
 
 constexpr const char* kSocketName = "seal.sock";
 
+enum class Verb : uint8_t { kSeal, kAwaitMemory, kAwaitDisk, kReject };
+
 struct Request {
   uint32_t rank = 0;
   int64_t number = 0;
-  PSET_FIELDS(rank, number)
+  Verb verb = Verb::kSeal;
+  int64_t timeout_ms = PSET_FOREVER;  // of a wait
+  std::string reason;                 // for a rejection
+  PSET_FIELDS(rank, number, verb, timeout_ms, reason)
 };
 
 // The defaults are what a launcher that hangs up has said.
 struct Reply {
   pset_status status = PSET_SUPERSEDED;
   std::string message = "this rank's world is over";
-  PSET_FIELDS(status, message)
+  int64_t reached = PSET_NO_VALUE;  // by a wait
+  PSET_FIELDS(status, message, reached)
 };
 
 // Sends a short message, and closes that direction. A peer that has gone is no error.

@@ -16,8 +16,13 @@ constexpr Duration kLongestStep = std::chrono::seconds(1);
 
 void SupervisorLink::set_stake(Stake stake) {
   stake_ = stake;
-  if (owes_output_) stake = Stake::kResults;
+  stake = owes_output_ ? Stake::kResults : std::max(stake, least_);
   if (std::exchange(report_.stake, stake) != stake) ask();
+}
+
+void SupervisorLink::set_least_stake(Stake least) {
+  least_ = least;
+  set_stake(stake_);
 }
 
 void SupervisorLink::owe_output(bool owes) {

@@ -15,6 +15,8 @@ class SupervisorLink {
 
   // Each of these is sent by the next serve() or send().
   void set_stake(Stake stake);
+  // So much is at stake whatever is set, since the job must wait for this node's flush.
+  void set_least_stake(Stake least);
   // Of ranks that were killed while a write hung. Results are at stake meanwhile, whatever is set.
   void owe_output(bool owes);
   // The job gets this status in place of 0. Only the first loss counts.
@@ -36,6 +38,7 @@ class SupervisorLink {
   // -1 while there is no daemon.
   [[nodiscard]] int descriptor() const { return channel_ ? channel_->descriptor() : -1; }
 
+  [[nodiscard]] Stake stake() const { return stake_; }
   [[nodiscard]] bool owes_output() const { return owes_output_; }
   // The daemon's last word.
   [[nodiscard]] const supervision::Notice& notice() const { return notice_; }
@@ -55,6 +58,7 @@ class SupervisorLink {
   std::filesystem::path dir_;
   supervision::Report report_;
   Stake stake_;  // as it was set
+  Stake least_ = Stake::kNone;
   bool owes_output_ = false;
   supervision::Notice notice_;
   std::optional<supervision::Channel> channel_;

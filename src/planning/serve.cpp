@@ -6,6 +6,7 @@
 #include "directory/family.hpp"
 #include "directory/wholeness.hpp"
 #include "planning/drain.hpp"
+#include "planning/flushes.hpp"
 #include "planning/publish.hpp"
 
 namespace pset {
@@ -84,6 +85,7 @@ class Server {
            (end ? end->status != 0 && !end->by_program && !end->only_at
                 : std::holds_alternative<Supervision>(request.action) ||
                       std::holds_alternative<MemoryCheckpoint>(request.action) ||
+                      std::holds_alternative<FlushNote>(request.action) ||
                       std::holds_alternative<Hold>(request.action));
   }
 
@@ -149,6 +151,12 @@ class Server {
     broken_invariant("renewals bypass the inbox", __FILE__, __LINE__);
   }
 
+  // An end that has failed, and has only waited for the last flush, keeps its status.
+  [[nodiscard]] End first_failure(const End& later) const {
+    const std::optional<End>& ended = directory_.ended();
+    return ended && ended->status != 0 ? *ended : later;
+  }
+
   Result<> carry_out(const Request& request, const End& end) {
     if (Result<> checked = check_reason(end.reason); !checked) return checked;
     if (end.only_at && end.only_at != directory_.view().epoch())
@@ -161,15 +169,18 @@ class Server {
     const bool is_in_doubt = loss && !status.loss() && !status.awaited().empty();
     if (is_in_doubt) loss.reset();
     if (!loss) loss = loss_of_a_program(directory_);
+    if (!loss && status.awaited().empty()) loss = directory_.flush().loss();
     if (!loss && status.awaited().empty()) loss = loss_of_world(directory_, end);
     Change change{.end = end, .author = request.author};
     if (directory_.ended()) {
-      change = {.status = {{.conclusion = status.loss().value_or(end)}}};
+      change = {.status = {{.conclusion = first_failure(status.loss().value_or(end))}}};
     } else if (end.status == 0 && (loss || status.loss() || !status.awaited().empty())) {
       change.status = {.loss = loss, .provisional = true};
       if (is_in_doubt) change.status->caller = caller;
       if (status.awaited().empty())
         change.status->conclusion = status.loss() ? status.loss() : loss;
+    } else if (directory_.flush().terms && !status.awaited().empty()) {
+      change.status = {.provisional = true};  // the launchers flush before they report
     }
     batch_.writer().add(std::move(change));
     return {};
@@ -200,9 +211,10 @@ class Server {
       if (const std::optional<EndCaller>& caller = next.caller(); caller)
         loss = directory_.open_repairs().loss(*caller, word.finished);
       if (!loss) loss = next.loss();  // which came later, and may be its consequence
+      if (!loss) loss = directory_.flush().loss();
       if (const auto& end = directory_.ended(); !loss && end)
         loss = loss_of_world(directory_, *end);
-      change.conclusion = loss ? loss : directory_.ended();
+      change.conclusion = loss ? first_failure(*loss) : directory_.ended();
     }
     batch_.writer().add({.status = std::move(change)});
     return {};
@@ -321,6 +333,8 @@ class Server {
       return fail(PSET_NOT_FOUND, "there is no {}", to_string(set));
     }
     if (Result<> current = check_current(set); !current) return current;
+    if (directory_.flush().terms && set.name == directory_.world().set.name)
+      return fail(PSET_CONFLICT, "with --flush, pset writes the checkpoints on disk; only seal");
     // It may be one that its sender gave up on, and whose checkpoint is gone.
     if (const auto committed = directory_.committed_value(set); committed > keep.value) {
       return fail(PSET_CONFLICT, "{} has already committed {}, which is more than {}",
@@ -334,11 +348,24 @@ class Server {
 
   Result<> carry_out(const Request& /*request*/, MemoryCheckpoint checkpoint) {
     if (checkpoint.sealed_at == Index()) checkpoint.sealed_at = moment_.index;
+    if (const auto& rejection = directory_.flush().rejection;
+        rejection && rejection->world == checkpoint.world.version) {
+      return fail(PSET_SUPERSEDED, "{} has rejected its checkpoints", to_string(checkpoint.world));
+    }
     return check_current(checkpoint.world).map([&] {
       if (checkpoint.fate == MemoryCheckpoint::Fate::kDropped ||
           checkpoint.follows(directory_.in_memory())) {
         batch_.writer().add({.in_memory = checkpoint});
       }
+    });
+  }
+
+  Result<> carry_out(const Request& request, FlushNote note) {
+    note.node = request.node;
+    return plan_flush_note(std::move(note), directory_).and_then([&](Change change) {
+      const std::optional<WorldNote> restart = std::exchange(change.note, std::nullopt);
+      batch_.writer().add(std::move(change));
+      return restart ? carry_out(request, *restart) : Result<>();
     });
   }
 

@@ -1,6 +1,11 @@
 # For ./launch-trials.
 add_library(doze MODULE doze.c)
 
+# For ./flush-chains.
+add_library(bad_disk MODULE bad_disk.c)
+target_link_libraries(bad_disk PRIVATE ${CMAKE_DL_LIBS})
+set_target_properties(bad_disk PROPERTIES C_VISIBILITY_PRESET default)
+
 # Programs for tests/system/users/test_mpi.py and for ./trials.
 if(NOT PSET_MPI)
   return()
@@ -23,6 +28,11 @@ foreach(program aborts corners derived diskless edges endings hangs kept leavers
   target_link_libraries(mpi-${program} PRIVATE pset::mpi)
 endforeach()
 target_compile_definitions(mpi-kept PRIVATE IN_PLACE)
+
+# For ./flush-chains.
+add_executable(mpi-chained chained.c)
+target_link_libraries(mpi-chained PRIVATE pset::mpi)
+target_compile_definitions(mpi-chained PRIVATE IN_PLACE)
 
 if(PSET_FORTRAN)
   foreach(module F90 F08)

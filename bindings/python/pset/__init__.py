@@ -12,12 +12,12 @@ from .errors import (
 from .process import Member, Process, Role, State, attach, attach_start, use_family
 from .request import Meeting, Request, Update
 from .views import VACANT, Set, View
-from .worlds import keep, progress, world, world_save
+from .worlds import KeepLevel, keep, keep_reject, keep_wait, progress, world, world_save
 
 __all__ = [
     "ANY_SPARE", "BadArgument", "Change", "Combination", "Conflict", "Ended", "Error", "Evicted",
-    "Meeting", "Member", "NoQuorum", "NotFound", "NotYet", "OutOfResources", "OutcomeUnknown",
-    "Process", "Repair", "Request", "Role", "Set", "State", "Superseded", "TimedOut", "Undercut",
-    "Unreachable", "Update", "VACANT", "View", "attach", "attach_start", "keep", "progress",
-    "use_family", "world", "world_save",
+    "KeepLevel", "Meeting", "Member", "NoQuorum", "NotFound", "NotYet", "OutOfResources",
+    "OutcomeUnknown", "Process", "Repair", "Request", "Role", "Set", "State", "Superseded",
+    "TimedOut", "Undercut", "Unreachable", "Update", "VACANT", "View", "attach", "attach_start",
+    "keep", "keep_reject", "keep_wait", "progress", "use_family", "world", "world_save",
 ]

@@ -37,7 +37,7 @@ _library = ctypes.CDLL(_path)
 # For calls that never wait. Giving up the interpreter lock would cost more than they do, and far
 # more when another thread is busy: it comes back only after that thread's turn.
 _locked_library = ctypes.PyDLL(_path)
-_MAY_WAIT = re.compile(r".*_start|check|test|cancel|detach|describe|follow|offer|keep|world.*")
+_MAY_WAIT = re.compile(r".*_start|check|test|cancel|detach|describe|follow|offer|keep.*|world.*")
 _handle = c_void_p
 _out = POINTER(c_void_p)
 _result = POINTER(Result)
@@ -68,6 +68,8 @@ offer: Int = _function("offer", c_int, _handle, c_char_p)
 heartbeat: Action = _function("heartbeat", None, _handle)
 check: Int = _function("check", c_int, _handle, _handle)
 keep: Int = _function("keep", c_int, c_int64)
+keep_wait: Int = _function("keep_wait", c_int, c_int64, c_int, c_int64, POINTER(c_int64))
+keep_reject: Int = _function("keep_reject", c_int, c_int64, c_char_p)
 describe: Int = _function("describe", c_int, _handle, c_uint32, POINTER(MemberInfo))
 world: Int = _function("world", c_int, _result)
 world_save: Int = _function("world_save", c_int, _result, c_int)

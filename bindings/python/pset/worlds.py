@@ -1,9 +1,19 @@
 """What a process manager and the programs that it starts tell each other."""
 
+import ctypes
+import enum
+
 from . import _native
-from .errors import TimedOut, require
+from .errors import NotFound, TimedOut, require
 from .request import Meeting, Outcome, take_meeting
 from .views import Set, View
+
+
+class KeepLevel(enum.IntEnum):
+    """How far a checkpoint has got."""
+
+    IN_MEMORY = 0
+    ON_DISK = 1
 
 
 def keep(number: int) -> bool:
@@ -16,6 +26,25 @@ def keep(number: int) -> bool:
     except TimedOut:
         return False
     return True
+
+
+def keep_wait(number: int | None, level: KeepLevel, timeout: float | None = None) -> int | None:
+    """Waits until that checkpoint or a later one has reached the level, and gives its number.
+
+    None if it was skipped or dropped. With None as the number, it only looks.
+    """
+    reached = ctypes.c_int64()
+    try:
+        require(_native.keep_wait(_native.value(number), KeepLevel(level),
+                                  _native.milliseconds(timeout), reached))
+    except NotFound:
+        return None
+    return None if reached.value == _native.NO_VALUE else reached.value
+
+
+def keep_reject(number: int | None = None, reason: str = "") -> None:
+    """Gives up the checkpoints from that number on, or the last, and restarts the world."""
+    require(_native.keep_reject(_native.value(number), _native.text(reason)))
 
 
 def world() -> Meeting:

@@ -152,6 +152,7 @@ int launch(const Context& context, const LaunchOptions& options) {
     plan.keep = {flags.keep_bytes, context.dir,
                  must(find_job_note(context.dir).and_then(launch::identity_in)), status.host.rack};
   }
+  plan.flush = flags.flush.settings(plan);
   plan.first_rank = options.first_rank ? *options.first_rank
                                        : agree_on_first_rank(context.dir, status, plan.slots,
                                                              layout, options.patience);
@@ -249,6 +250,7 @@ int checkpoint(const Context& context, const CheckpointOptions& options) {
 
 struct KeepOptions {
   int64_t number = 0;
+  std::string wait;  // "memory" or "disk"
 };
 
 int seal(const Context& context, const KeepOptions& options) {
@@ -259,6 +261,15 @@ int seal(const Context& context, const KeepOptions& options) {
     return EX_TEMPFAIL;
   }
   check(status);
+  if (!options.wait.empty()) {
+    const pset_keep_level level = options.wait == "disk" ? PSET_ON_DISK : PSET_IN_MEMORY;
+    const pset_status waited = pset_keep_wait(options.number, level, PSET_FOREVER, nullptr);
+    if (waited == PSET_NOT_FOUND) {
+      progress(pset_error_message());
+      return EX_TEMPFAIL;
+    }
+    check(waited);
+  }
   if (context.out.is_json()) {
     context.out.say({{"sealed", options.number}},
                     fmt::format("checkpoint {} is sealed", options.number));
@@ -294,6 +305,9 @@ void add_launch(Commands& commands) {
       commands.add("keep", "From a rank: seal $PSET_KEEP/next as a checkpoint in memory", seal);
   sealing.app.add_option("number", sealing.options.number, "The checkpoint's, on every rank")
       ->required();
+  sealing.app
+      .add_option("--wait", sealing.options.wait, "Then wait until it is committed, or flushed")
+      ->check(CLI::IsMember({"memory", "disk"}));
 }
 
 }  // namespace pset::cli

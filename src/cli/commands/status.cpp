@@ -151,6 +151,8 @@ Json describe_world(const admin::Status& status) {
           {"age_s", age(world.began_at)},
           {"checkpoint", checkpoint ? Json(checkpoint->value) : Json()},
           {"checkpoint_age_s", checkpoint ? age(checkpoint->time) : Json()},
+          {"flushed", status.flush.list.empty() ? Json() : Json(status.flush.list[0].number)},
+          {"flush_failure", status.flush.failure ? Json(status.flush.failure->why) : Json()},
           {"progress_age_s", world.reports != 0 ? age(world.reported_at - world.quiet) : Json()}};
 }
 
@@ -208,6 +210,9 @@ std::string render_world(const Json& world) {
                                                counted(world["restarts"], "restart")));
   if (!world["checkpoint"].is_null())
     text += line("checkpoint", text_of(world["checkpoint"]) + ", " + ago("checkpoint_age_s"));
+  if (!world["flushed"].is_null()) text += line("flushed", text_of(world["flushed"]));
+  if (!world["flush_failure"].is_null())
+    text += line("flush fails", text_of(world["flush_failure"]));
   if (!world["progress_age_s"].is_null())
     text += line("progress", ago("progress_age_s") + ", or later");
   return text;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cli/words.hpp"
+#include "flush/describe.hpp"
 #include "keep/machine.hpp"
 #include "launch/policy/in_place_recovery.hpp"
 
@@ -366,6 +367,10 @@ std::vector<Event> Replay::explain(const Change& change) const {
   if (const std::optional<MemoryCheckpoint>& checkpoint = change.in_memory) {
     const bool routine = checkpoint->fate == MemoryCheckpoint::Fate::kCommitted;
     note(routine ? EventKind::kValue : EventKind::kWorld, keep::describe(*checkpoint), kLauncher);
+  }
+  if (std::string why = change.flush ? flush::describe(*change.flush, directory().flush()) : "";
+      !why.empty()) {
+    note(EventKind::kControl, std::move(why), kLauncher);
   }
   for (const Met& met : change.met) {
     note(EventKind::kMeeting, explain_meeting(met, worlds_.has(met.set.name)), "members");

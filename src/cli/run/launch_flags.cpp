@@ -150,6 +150,7 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
           ->capture_default_str(),
       add_duration(app, "--init-limit", init_limit,
                    "How long a static MPI program may take to reach MPI_Init; 0 for ever")};
+  std::ranges::copy(flush.add_to(app), std::back_inserter(options));
   std::ranges::copy(unattended.add_to(app), std::back_inserter(options));
   std::ranges::copy(binding.add_to(app), std::back_inserter(options));
   return options;
@@ -171,6 +172,7 @@ std::vector<std::string> LaunchFlags::words() const {
   if (!wrapped.empty()) words.push_back("--wrapped=" + wrapped);
   if (label) words.emplace_back("--label");
   if (start_early) words.emplace_back("--start-early");
+  std::ranges::copy(flush.words(), std::back_inserter(words));
   std::ranges::copy(unattended.words(), std::back_inserter(words));
   std::ranges::copy(binding.words(), std::back_inserter(words));
   return words;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/run/bind_flags.hpp"
+#include "cli/run/flush_flags.hpp"
 #include "cli/run/unattended_flags.hpp"
 #include "directory/layout.hpp"
 #include "launch/policy/options.hpp"
@@ -27,6 +28,7 @@ struct LaunchFlags {
   bool trust_wrapper = false;
   UnattendedFlags unattended;
   BindFlags binding;
+  FlushFlags flush;
 
   // Those that apply without the launcher too.
   void add_wrapper_flags(CLI::App& app);

@@ -13,7 +13,7 @@ constexpr std::array kOuterSettings{
     "PSET_ROOT_ADDRESS=", "PSET_ROOT_PORT=", "PSET_IN_PLACE=", "PSET_WORLD_",
     "PSET_VERSION=", "PSET_STAMP=", "PSET_RESTARTS=", "PSET_SETS=", "PSET_DEFAULTS=",
     // An outer --keep
-    "PSET_KEEP=", "PSET_KEEP_NODE=", "PSET_KEPT=",
+    "PSET_KEEP=", "PSET_KEEP_NODE=", "PSET_KEPT=", "PSET_KEPT_FROM=", "PSET_REJECTED=",
     // PMI, as Hydra, Slurm and Cray serve it
     "PMI_FD=", "PMI_PORT=", "PMI_ID=", "PMI_RANK=", "PMI_SIZE=", "PMI_JOBID=", "PMI_SPAWNED=",
     "PMI_VERSION=", "PMI_SUBVERSION=", "PMI_LOCAL_", "PMI_UNIVERSE_SIZE=", "PMI_CONTROL_",

@@ -183,6 +183,7 @@ std::optional<World> InPlace::take_rebuilt_world() {
   const WorldState& logged = supervision_.notice().world;
   if (!unmet_ || unmet_->set != logged.set || !machine_.has_members()) return std::nullopt;
   unmet_->restarts = logged.restarts;
+  unmet_->is_last_chance = machine_.is_last_chance();
   return std::exchange(unmet_, std::nullopt);
 }
 

@@ -22,8 +22,9 @@ constexpr std::string_view kStays =
 Result<int> await_exit_status(const Plan& plan, SupervisorLink& link, Quit quit,
                               std::optional<int> ended_with, const Descriptor& signals) {
   const bool for_the_end = ended_with && !quit.orderly;
-  if (for_the_end && *ended_with != 0) return quit.status;
-  if (for_the_end && quit.status != 0)
+  // With --flush, a job that has failed waits for the launchers' reports too.
+  if (for_the_end && *ended_with != 0 && !plan.flush) return quit.status;
+  if (for_the_end && *ended_with == 0 && quit.status != 0)
     link.note_loss({quit.status, "a launcher failed after the job's end"});
   link.set_stake(Stake::kNone);
   link.serve(current_time());

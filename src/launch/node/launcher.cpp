@@ -77,6 +77,8 @@ class Launcher {
     while (true) {
       if (supervision_.owes_output() && output_.is_drained()) supervision_.owe_output(false);
       const bool is_output_written = output_.is_drained();  // before we look for its loss
+      // Ranks that have left the job are no members, and this node still has their last files.
+      if (plan_.in_place && supervision_.stake() == Stake::kResults) stake_on_flush(Stake::kRanks);
       report_loss(output_, supervision_);
       supervision_.serve(current_time());
       follow_other_nodes(is_output_written);
@@ -136,8 +138,9 @@ class Launcher {
   void leave(Quit quit) {
     Keeper* keeper = crew_.keeper();
     bool is_interrupted = false;
-    const auto stay_while = [&](auto holds) {
-      const Time deadline = current_time() + plan_.policy.grace;
+    stake_on_flush(Stake::kRanks);
+    const auto stay_while = [&](auto holds, bool is_limited = true) {
+      const Time deadline = is_limited ? current_time() + plan_.policy.grace : kNever;
       while (!is_interrupted && current_time() < deadline && holds()) {
         if (keeper) std::ignore = keeper->serve(current_time());
         leavers_.serve(current_time());
@@ -163,10 +166,19 @@ class Launcher {
     quit.job_over = quit.job_over || keeper->has_job_ended();
     if (quit.job_over) {
       stay_while([&] { return keeper->is_settling(); });
-      return keeper->say_farewell();
+    } else {
+      membership_.reset();
+      stay_while([&] { return keeper->holds_last_copy(); });
     }
-    membership_.reset();
-    stay_while([&] { return keeper->holds_last_copy(); });
+    stay_while([&] { return keeper->owes_flush(supervision_); }, false);
+    std::ignore = keeper->serve(current_time());
+    if (quit.job_over) keeper->say_farewell();
+    stake_on_flush(Stake::kNone);
+  }
+
+  // The job's status waits for every node that has a stake, and so for its part in the last flush.
+  void stake_on_flush(Stake least) {
+    if (plan_.flush) supervision_.set_least_stake(least);
   }
 
   // The end would close the log to the last seal's commit. A launcher that has nothing to settle
@@ -343,6 +355,7 @@ class Launcher {
                        output_.note_loss("a write to its file hangs");
                        supervision_.owe_output(false);
                      }
+                     stake_on_flush(Stake::kMembers);
                      were_ranks_cut_short_ = false;
                      early_finish_.begin();
                      was_port_taken_ = is_root_port_taken(machine_.world());

@@ -31,6 +31,10 @@ bool Crashes::note(const Ending& crash, Duration lifetime) {
          crashes_.size() >= size_t{kUnlikeFactor} * limit_;
 }
 
+bool Crashes::is_last_chance() const {
+  return crashes_.size() > 1 && Crashes(*this).note(crashes_.back(), {});
+}
+
 std::vector<int64_t> Crashes::pack() const {
   std::vector<int64_t> packed(crashes_.size());
   std::ranges::transform(crashes_, packed.begin(), &Ending::pack);

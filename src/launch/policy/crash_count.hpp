@@ -23,6 +23,8 @@ class Crashes {
   // The same for a failure that was put down to an outage. It is like no other.
   [[nodiscard]] bool note_doubt(Duration lifetime);
   void note_progress() { crashes_.clear(); }
+  // Whether the crashes are several, and one more like the last would end the job.
+  [[nodiscard]] bool is_last_chance() const;
   // Why the job ends, given what the last crash was.
   [[nodiscard]] std::string explain(std::string_view last) const;
   [[nodiscard]] size_t count() const { return crashes_.size(); }

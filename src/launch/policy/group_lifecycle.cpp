@@ -109,6 +109,7 @@ void Machine::on(Met& met) {
   held_until_ = kNever;
   released_ = false;
   world_ = std::move(met.world);
+  world_.is_last_chance = crashes_.is_last_chance();
   if (++worlds_ == 1) in_first_world_ = world_.restarts == 0;
   phase_ = Phase::kRunning;
   ending_ = {.kind = Kind::kFinished};

@@ -83,6 +83,7 @@ class InPlaceMachine {
   [[nodiscard]] bool has_members() const;
   // A rank that has left has yet to exit.
   [[nodiscard]] bool has_leavers() const;
+  [[nodiscard]] bool is_last_chance() const { return crashes_.is_last_chance(); }
   // The log has evicted one of them, and they are not gone yet. Their successors wait for that.
   [[nodiscard]] bool is_evicted() const { return evicted_after_ && !ranks_.empty(); }
   // Those that are still in the job.

@@ -8,6 +8,7 @@
 
 #include "agreement/entry.hpp"
 #include "base/ids.hpp"
+#include "flush/settings.hpp"
 #include "keep/settings.hpp"
 #include "launch/affinity/binding.hpp"
 #include "launch/policy/group_lifecycle.hpp"
@@ -60,7 +61,8 @@ struct Plan {
   std::optional<uint32_t> shared_cores;
   // The same for all launchers that share their input and output. Empty if this one has its own.
   std::filesystem::path shared_file;
-  std::optional<keep::Settings> keep;  // for checkpoints in memory
+  std::optional<keep::Settings> keep;    // for checkpoints in memory
+  std::optional<flush::Settings> flush;  // and on disk
   bool label = false;
   Policy policy;
   Watch watch;

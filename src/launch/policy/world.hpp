@@ -52,6 +52,7 @@ struct World {
   std::vector<uint32_t> ips;          // of those nodes' daemons
   View view;                          // at its meeting
   std::function<View()> latest_view;  // for any thread
+  bool is_last_chance = false;        // see Crashes::is_last_chance()
 
   [[nodiscard]] uint32_t size() const { return in_place ? in_place->size : nodes.size(); }
   [[nodiscard]] bool is_local(uint32_t rank) const {

@@ -5,6 +5,13 @@
 namespace pset::launch {
 namespace {
 
+constexpr size_t kTermsBytes = 8;
+// A launcher that is leaving waits so long for a majority, without which there is no flush.
+constexpr Duration kLongestOutage = std::chrono::seconds(10);
+constexpr int kBadInput = 2;
+constexpr const char* kFlushDiffers =
+    "the launchers differ in --flush; give the same folder to all of them, or to none";
+
 keep::Cast cast_of(const World& world) {
   const SetPointer set = world.view.find(world.set.name);
   std::map<uint32_t, uint32_t> programs;
@@ -26,7 +33,10 @@ Keeper::Keeper(const Plan& plan, std::filesystem::path root, Output& output,
       root_(std::move(root)),
       output_(output),
       events_(events),
-      service_(*plan.keep, root_, plan.slots) {
+      service_(*plan.keep, root_, plan.slots),
+      terms_(
+          flush::checksum_of(plan.flush ? plan.flush->options.folder : "").substr(0, kTermsBytes)) {
+  if (plan.flush) flush_ = &service_.add_disk<flush::Service>(*plan.flush);
   if (const Result<> opened = service_.open(); !opened)
     events_.emplace_back(Unfit{opened.error().message});
 }
@@ -40,7 +50,26 @@ Result<> Keeper::begin(const World& world) {
     if (!fence) return tl::unexpected(fence.error());
     fence_ = *std::move(fence);
   }
-  return service_.begin(world.set, world.size(), cast_of(world));
+  keep::Cast cast = cast_of(world);
+  cast.is_last_chance = world.is_last_chance;
+  world_ = world.set.version;
+  if (flush_) flush_->begin(world_, cast.at_start);
+  return service_.begin(world.set, world.size(), std::move(cast));
+}
+
+void Keeper::gathered(std::vector<std::string_view> parts) {
+  for (std::string_view& part : parts) {
+    if (!part.starts_with(terms_)) {
+      // If the end does not reach the log, this node must not hold up the world for good.
+      const End end{kBadInput, kFlushDiffers, true};
+      const auto ended = admin::call(plan_.dir, admin::Submit{end}, keep::kCallLimit);
+      if (!ended && ended.error().status != PSET_ENDED)
+        events_.emplace_back(Unfit{kFlushDiffers, kBadInput});
+      return;
+    }
+    part.remove_prefix(terms_.size());
+  }
+  service_.gathered(parts);
 }
 
 void Keeper::watch(Poller& poller) {
@@ -51,12 +80,20 @@ void Keeper::watch(Poller& poller) {
 std::optional<std::string> Keeper::serve(Time now) {
   keep::News news = service_.take_news(now);
   for (const std::string& line : news.lines) output_.say(line);
+  for (const std::string& line : flush_ ? flush_->take_lines() : std::vector<std::string>())
+    output_.say(line);
+  if (news.give) news.give->insert(0, terms_);
   if (news.committed) events_.emplace_back(CheckpointKept{});
   if (!news.failure.empty()) events_.emplace_back(Unfit{news.failure});
   if (!plan_.in_place) return std::move(news.give);
   if (const Result<> given = news.give && fence_ ? fence_->give(*news.give) : Result<>(); !given)
     events_.emplace_back(Unfit{given.error().message});
   return std::nullopt;
+}
+
+bool Keeper::owes_flush(const SupervisorLink& link) {
+  return flush_ && flush_->is_awaited() && !link.notice().concluded &&
+         link.out_of_touch_for() < kLongestOutage;
 }
 
 void Keeper::say_farewell() {
@@ -81,6 +118,9 @@ Variables Keeper::variables_for(uint32_t rank) const {
                             ? Variables{{"PSET_KEEP", root_ / fmt::format("rank.{}", rank)}}
                             : service_.variables_for(rank);
   variables["PSET_KEEP_NODE"] = root_ / "node";
+  if (const auto rejected =
+          flush_ && !plan_.in_place ? flush_->rejected_before(world_) : std::nullopt)
+    variables["PSET_REJECTED"] = std::to_string(*rejected);
   return variables;
 }
 

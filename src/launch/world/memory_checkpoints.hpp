@@ -4,9 +4,11 @@
 #include <deque>
 
 #include "fence/client.hpp"
+#include "flush/service.hpp"
 #include "keep/service.hpp"
 #include "launch/policy/options.hpp"
 #include "launch/stdio/output.hpp"
+#include "local/supervision_client.hpp"
 #include "os/poll_set.hpp"
 
 namespace pset::launch {
@@ -24,7 +26,7 @@ class Keeper {
   // Returns what to give to the ranks' fence, whose result goes to gathered(). In place the PMIx
   // server has that fence, so we have one of our own.
   [[nodiscard]] std::optional<std::string> serve(Time now);
-  void gathered(const std::vector<std::string_view>& parts) { service_.gathered(parts); }
+  void gathered(std::vector<std::string_view> parts);
 
   // Whether ranks may start.
   [[nodiscard]] bool is_ready() const { return plan_.in_place || service_.is_ready(); }
@@ -38,6 +40,8 @@ class Keeper {
   [[nodiscard]] bool has_job_ended() const { return service_.has_job_ended(); }
   [[nodiscard]] bool is_settling() { return service_.is_settling(); }
   [[nodiscard]] bool holds_last_copy() { return service_.holds_last_copy(); }
+  // As flush::Service::is_awaited(), for as long as the log can be expected to answer.
+  [[nodiscard]] bool owes_flush(const SupervisorLink& link);
 
   // Says which checkpoint goes with the job.
   void say_farewell();
@@ -50,6 +54,9 @@ class Keeper {
   Output& output_;
   std::deque<Event>& events_;
   keep::Service service_;
+  flush::Service* flush_ = nullptr;  // with --flush
+  const std::string terms_;  // a digest of --flush, which all launchers of a world must agree on
+  Version world_;
   std::optional<fence::Client> fence_;
 };
 

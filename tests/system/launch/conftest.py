@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from flushed_world import Chain
 from harness import BIN, LAYOUT, PATIENCE_S, ROOT, eventually
 from kept_world import RANK, WITH_PSET, Job
 from launched_nodes import NO_RESTARTS
@@ -79,11 +80,17 @@ def start_world(make_cluster):
 
 @pytest.fixture
 def start_job(start_world):
-    def start(*flags, before="", **variables):
+    def start(*flags, before="", layout=LAYOUT, **variables):
         # Orders may try commands that fail.
         return Job(start_world("--keep", "64K", "--trust-wrapper", *flags, script=before + RANK,
-                               env=WITH_PSET | {"PSET_KEPT": "an outer job's"} | variables))
+                               env=WITH_PSET | {"PSET_KEPT": "an outer job's"} | variables,
+                               layout=layout))
     return start
+
+
+@pytest.fixture
+def chain(start_job, start_world, tmp_path):
+    return Chain(start_job, start_world, tmp_path / "kept")
 
 
 @pytest.fixture

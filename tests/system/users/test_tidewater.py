@@ -51,10 +51,11 @@ def test_the_demo():
     demo = subprocess.run([sys.executable, ROOT / "examples/tidewater/demo.py", BIN], text=True,
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=600)
     assert demo.returncode == 0, demo.stdout
-    for text in ["ocean@2", "was evicted, and is back as spare", "restarting coupled@"]:
+    for text in ["ocean@2", "was evicted, and is back as spare", "restarting coupled@",
+                 "the world goes on from checkpoint"]:
         assert text in demo.stdout
     has_library = (BIN / "tidewater-mpi").exists()
-    assert demo.stdout.count("The checksums are equal.") == 3 + has_library
+    assert demo.stdout.count("The checksums are equal.") == 4 + has_library
     assert ("survivors are the same processes" in demo.stdout) == has_library
 
 

@@ -1,0 +1,239 @@
+// pset kept, pset flush, pset reject, pset unpack and pset pack
+#include <thread>
+
+#include "cli/commands.hpp"
+#include "cli/daemons.hpp"
+#include "cli/observer.hpp"
+#include "cli/run/flush_flags.hpp"
+#include "flush/helper_process.hpp"
+#include "os/random_name.hpp"
+
+namespace pset::cli {
+namespace {
+
+flush::Findings work_in(const std::string& folder, flush::Task task) {
+  const Result<flush::Findings> found =
+      flush::HelperProcess(flush_helper(), {absolute_folder(folder), std::move(task)}).finish();
+  if (found) return *found;
+  const Error& error = found.error();
+  throw Failure(error.status, "{}: {}{}", folder, error.message,
+                error.message == "it has no index" ? "; give DIR/WORLD, for --flush DIR" : "");
+}
+
+Json json_of_list(const std::vector<Flushed>& list) {
+  Json rows = Json::array();
+  for (const Flushed& one : list)
+    rows.push_back({{"number", one.number}, {"ranks", one.ranks}, {"folder", one.folder}});
+  return rows;
+}
+
+std::string render_kept(const Json& kept) {
+  std::string text;
+  const auto add = [&](std::string_view label, const std::string& value) {
+    text += fmt::format("{:11}{}\n", label, value);
+  };
+  if (kept.contains("committed")) {
+    add("committed", text_of(kept["committed"]));
+    add("flushed", text_of(kept["flushed"]));
+    if (const Json& open = kept["flushing"]; !open.is_null()) {
+      add("flushing", fmt::format("{}, with {} of {} ranks written", text_of(open["number"]),
+                                  text_of(open["written"]), text_of(open["ranks"])));
+    }
+    if (!kept["failure"].is_null()) add("failure", text_of(kept["failure"]));
+  }
+  const Json& rows = kept["on_disk"];
+  if (rows.empty()) return text + "no checkpoint is on disk\n";
+  std::vector<std::string> keys{"number", "ranks", "folder"};
+  if (rows[0].contains("state")) keys.emplace_back("state");
+  return text + (text.empty() ? "" : "\n") + table(rows, keys);
+}
+
+// Unless the job has ended, it is no older than this call.
+admin::Status fresh_status(const Daemon& daemon) {
+  if (!daemon.status.ended && !daemon.status.ending) std::ignore = Observer(daemon).latest();
+  return must(admin::call(daemon.dir, admin::GetStatus{}));
+}
+
+struct KeptOptions {
+  std::string in;
+  bool verify = false;
+};
+
+int list_folder(const Context& context, const KeptOptions& options) {
+  const flush::Findings found = work_in(options.in, flush::Inspect{options.verify});
+  Json rows = json_of_list(found.list);
+  for (size_t at = 0; at < found.damage.size(); ++at)
+    rows[at]["state"] = found.damage[at].empty() ? "sound" : found.damage[at];
+  context.out.print({{"on_disk", rows}}, render_kept);
+  return std::ranges::all_of(found.damage, &std::string::empty) ? kExitOk : kExitFailure;
+}
+
+int kept(const Context& context, const KeptOptions& options) {
+  if (!options.in.empty()) return list_folder(context, options);
+  const admin::Status status = fresh_status(find_job(context.dir));
+  const FlushState& disk = status.flush;
+  Json result{{"committed", nullptr},
+              {"flushed", nullptr},
+              {"flushing", nullptr},
+              {"failure", nullptr},
+              {"on_disk", json_of_list(disk.list)}};
+  if (status.in_memory && status.in_memory->fate == MemoryCheckpoint::Fate::kCommitted) {
+    result["committed"] = status.in_memory->id.number;
+  } else if (disk.current && !disk.is_rejecting && !disk.unflushed) {
+    result["committed"] = *disk.current;
+  }
+  if (!disk.list.empty()) result["flushed"] = disk.list[0].number;
+  if (disk.open) {
+    result["flushing"] = {{"number", disk.open->commit.id.number},
+                          {"ranks", disk.open->commit.ranks},
+                          {"written", disk.open->written.count()}};
+  }
+  if (disk.failure) result["failure"] = disk.failure->why;
+  context.out.print(result, render_kept);
+  return kExitOk;
+}
+
+void require_flush(const FlushState& disk) {
+  if (disk.terms) return;
+  throw Failure(PSET_CONFLICT, "no world of this job has started with --flush");
+}
+
+// A command that waits goes on through an election, and ends with the job.
+admin::Status next_status(const Daemon& daemon, const admin::Status& last) {
+  if (last.ended) throw Failure(PSET_ENDED, "the job has ended; see pset kept --in");
+  std::this_thread::sleep_for(kPollInterval);
+  return must(admin::call(daemon.dir, admin::GetStatus{}));
+}
+
+int flush_now(const Context& context, const NoOptions& /*none*/) {
+  const Daemon daemon = find_job(context.dir);
+  admin::Status status = fresh_status(daemon);
+  require_flush(status.flush);
+  const uint64_t since = status.flush.serial;
+  const CheckpointId wanted = status.flush.unflushed.value_or(KeptCommit()).id;
+  for (; !must(status.flush.has_flushed(wanted, since)); status = next_status(daemon, status)) {
+    if (status.flush.open || status.flush.is_resuming()) continue;
+    const FlushNote note{status.flush.serial,
+                         FlushBegun{Occasion::kRoutine, launch::random_name().substr(0, 8)}};
+    const Result<admin::Status> begun = admin::call(daemon.dir, admin::Submit{note});
+    if (!begun && begun.error().status == PSET_NO_QUORUM) throw Failure(begun.error());
+  }
+  if (status.flush.list.empty() || status.flush.is_rejecting)
+    throw Failure(PSET_CONFLICT, "no checkpoint is committed");
+  const int64_t number = status.flush.list[0].number;
+  context.out.say({{"flushed", number}}, fmt::format("checkpoint {} is on disk", number));
+  return kExitOk;
+}
+
+struct RejectOptions {
+  std::string in;
+  std::optional<int64_t> from;
+  bool starts_over = false;
+  std::string reason;
+};
+
+// Gives the number from which the world goes on.
+std::optional<int64_t> reject_in_job(const Context& context, const RejectOptions& options) {
+  const Daemon daemon = find_job(context.dir);
+  admin::Status status = fresh_status(daemon);
+  require_flush(status.flush);
+  const Rejection rejection{status.world.set.version, options.from, options.starts_over, false,
+                            options.reason};
+  status = must(call_patiently(daemon.dir, admin::Submit{FlushNote{.what = rejection}}));
+  while (status.flush.is_rejecting) status = next_status(daemon, status);
+  const std::optional<Resume>& resume = status.flush.resume;
+  if (!resume || resume->chosen.world <= rejection.world) return status.flush.current;
+  return resume->candidate() ? std::optional(resume->candidate()->number) : std::nullopt;
+}
+
+int reject(const Context& context, const RejectOptions& options) {
+  std::optional<int64_t> left;
+  if (options.in.empty()) {
+    left = reject_in_job(context, options);
+  } else {
+    const auto list =
+        work_in(options.in, flush::RejectOnDisk{options.from, options.starts_over}).list;
+    if (!list.empty()) left = list[0].number;
+  }
+  context.out.say({{"resumes_from", left ? Json(*left) : Json()}},
+                  left ? fmt::format("the world goes on from checkpoint {}", *left)
+                       : "the world starts from the beginning");
+  return kExitOk;
+}
+
+struct UnpackOptions {
+  std::string in;
+  std::string ranks;
+  flush::Unpack task;
+};
+
+int unpack(const Context& context, const UnpackOptions& options) {
+  flush::Unpack task = options.task;
+  if (!options.ranks.empty()) task.ranks = must(parse_ranges(options.ranks));
+  task.to = absolute_folder(task.to);
+  const int64_t number = work_in(options.in, task).list.at(0).number;
+  context.out.say({{"unpacked", number}},
+                  fmt::format("checkpoint {} is in {}", number, options.task.to));
+  return kExitOk;
+}
+
+struct PackOptions {
+  std::string in;
+  flush::Pack task;
+};
+
+int pack(const Context& context, const PackOptions& options) {
+  if (options.task.number == PSET_NO_VALUE)
+    throw Failure(PSET_BAD_ARGUMENT, "{} can't be a checkpoint's number", options.task.number);
+  const Flushed made = work_in(options.in, options.task).list.at(0);
+  context.out.say({{"packed", made.number}, {"ranks", made.ranks}},
+                  fmt::format("checkpoint {} is in {}, with ranks {}", made.number, options.in,
+                              format_ranges({{0, made.ranks}})));
+  return kExitOk;
+}
+
+CLI::Option* add_folder(CLI::App& app, const std::string& flag, std::string& path,
+                        const std::string& help) {
+  return app.add_option(flag, path, help)->type_name("FOLDER")->check(refuse_empty);
+}
+
+CLI::Option* add_in(CLI::App& app, std::string& path) {
+  return add_folder(app, "--in", path, "A world's folder on disk: DIR/WORLD, for --flush DIR");
+}
+
+}  // namespace
+
+void add_kept(Commands& commands) {
+  auto listing = commands.add("kept", "Show the committed checkpoint and the flushed ones", kept);
+  CLI::Option* in = add_in(listing.app, listing.options.in);
+  listing.app.add_flag("--verify", listing.options.verify, "Read and check every byte")->needs(in);
+
+  commands.add("flush", "Flush the last committed checkpoint now, and wait for it", flush_now);
+
+  auto rejecting =
+      commands.add("reject", "Give up checkpoints, and go back to an earlier one", reject);
+  in = add_in(rejecting.app, rejecting.options.in);
+  rejecting.app.add_option("--from", rejecting.options.from, "The first to give up [the last]");
+  rejecting.app.add_flag("--start-over", rejecting.options.starts_over, "Even if none is left");
+  rejecting.app.add_option("--reason", rejecting.options.reason, "For the log")->excludes(in);
+
+  auto unpacking = commands.add("unpack", "Copy a flushed checkpoint out as plain files", unpack);
+  add_in(unpacking.app, unpacking.options.in)->required();
+  add_folder(unpacking.app, "--to", unpacking.options.task.to, "A new folder, for RANK/FILES")
+      ->required();
+  unpacking.app.add_option("--number", unpacking.options.task.number, "Which one [the newest]");
+  unpacking.app.add_option("--ranks", unpacking.options.ranks, "Only these, such as 0-15")
+      ->type_name("RANKS")
+      ->check(refuse_empty);
+  unpacking.app.add_flag("--flat", unpacking.options.task.flat,
+                         "Put all ranks' files in the one folder");
+
+  auto packing = commands.add("pack", "Make plain files the checkpoint to resume from", pack);
+  add_in(packing.app, packing.options.in)->required();
+  add_folder(packing.app, "--from", packing.options.task.from, "It has RANK/FILES for every rank")
+      ->required();
+  packing.app.add_option("--number", packing.options.task.number, "What ranks get as $PSET_KEPT")
+      ->required();
+}
+
+}  // namespace pset::cli

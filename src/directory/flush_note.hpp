@@ -1,0 +1,143 @@
+// What launchers and operators tell the log about checkpoints on disk: see flush_state.hpp.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/runs.hpp"
+
+namespace pset {
+
+// Readers of the folder go by the index that has the highest name.
+struct IndexName {
+  uint64_t run = 0;  // each job that uses the folder takes the next number
+  Version version;   // of the world
+  uint64_t serial = 0;
+  auto operator<=>(const IndexName&) const = default;
+  PSET_FIELDS(run, version, serial)
+};
+
+// A checkpoint on disk, as an index lists it.
+struct Flushed {
+  std::string folder;
+  int64_t number = 0;
+  uint32_t ranks = 0;
+  std::string manifest;  // its checksum
+  bool operator==(const Flushed&) const = default;
+  PSET_FIELDS(folder, number, ranks, manifest)
+};
+
+// One node's share of such a checkpoint.
+struct TarFile {
+  std::string name;
+  Runs ranks;
+  uint64_t bytes = 0;
+  uint64_t table_offset = 0;   // of its last member, which has the ranks' checksums
+  std::string table_checksum;  // of all bytes from there on
+  bool operator==(const TarFile&) const = default;
+  PSET_FIELDS(name, ranks, bytes, table_offset, table_checksum)
+};
+
+struct FlushTerms {
+  uint32_t keep = 3;            // so many checkpoints stay on disk
+  uint32_t width = 256;         // so many nodes write at one time
+  uint32_t max_rejections = 5;  // by the program, with no progress between
+  [[nodiscard]] bool valid() const { return keep >= 2 && width > 0; }
+  PSET_FIELDS(keep, width, max_rejections)
+};
+
+// Why a flush began. A checkpoint whose flush has failed gets one more try on a later occasion.
+enum class Occasion : uint8_t {
+  kRoutine,
+  kLastCopy,  // its copies in memory are about to go
+  kEnd        // of the job
+};
+
+struct FlushBegun {
+  Occasion occasion = Occasion::kRoutine;
+  std::string word;  // a random one, for the folder's name
+  PSET_FIELDS(occasion, word)
+};
+
+// The node will write these ranks' files. With the world's size as the one rank, it will commit.
+struct ShareClaimed {
+  Runs ranks;
+  PSET_FIELDS(ranks)
+};
+
+// The node is still at work on its claim.
+struct ShareRenewed {
+  uint64_t claim = 0;
+  PSET_FIELDS(claim)
+};
+
+struct ShareWritten {
+  uint64_t claim = 0;
+  TarFile file;
+  PSET_FIELDS(claim, file)
+};
+
+// Another node may claim those ranks.
+struct ShareGivenUp {
+  uint64_t claim = 0;
+  std::string why;  // empty if the sender has only found that the claim is no longer renewed
+  PSET_FIELDS(claim, why)
+};
+
+struct FlushFailed {
+  std::string why;
+  PSET_FIELDS(why)
+};
+
+// The flush's index is on disk.
+struct FlushCommitted {
+  std::string manifest;  // its checksum
+  PSET_FIELDS(manifest)
+};
+
+// A world has no checkpoint in memory, and rank 0's launcher has read the newest index.
+struct ResumeChosen {
+  Version world;
+  FlushTerms terms;
+  uint64_t run = 0;  // that the job has, or is about to take
+  IndexName index;
+  std::string checksum;  // of that index
+  std::vector<Flushed> list;
+  bool is_last_chance = false;  // one more crash would end the job
+  PSET_FIELDS(world, terms, run, index, checksum, list, is_last_chance)
+};
+
+// A node has read its ranks' files of the checkpoint at that position in the list.
+struct ResumeRead {
+  uint32_t position = 0;
+  Runs ranks;
+  std::string damage;  // empty if they are sound
+  PSET_FIELDS(position, ranks, damage)
+};
+
+// The world's own index is on disk, so its ranks may start.
+struct Resumed {};
+
+// Gives up checkpoints, and restarts the world.
+struct Rejection {
+  Version world;
+  std::optional<int64_t> from;  // without it, the last committed; the coordinator fills this in
+  bool starts_over = false;     // if none is left
+  bool by_program = false;
+  std::string reason;
+  PSET_FIELDS(world, from, starts_over, by_program, reason)
+};
+
+struct FlushNote {
+  // FlushState::serial, as the sender knows it. So a late note does nothing to a later flush.
+  uint64_t serial = 0;
+  std::variant<FlushBegun, ShareClaimed, ShareRenewed, ShareWritten, ShareGivenUp, FlushFailed,
+               FlushCommitted, ResumeChosen, ResumeRead, Resumed, Rejection>
+      what;
+  NodeId node;  // the coordinator fills this in
+  PSET_FIELDS(serial, what, node)
+};
+
+}  // namespace pset

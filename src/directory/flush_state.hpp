@@ -1,0 +1,129 @@
+// What the log says of a world's checkpoints on disk. Launchers follow it, and have no leader.
+//
+// - One flush is open at a time. Nodes claim ranks whose files they hold, and write them. Once all
+//   are written, one node claims the commit, which is a new index.
+// - A world without a checkpoint in memory resumes: all of its nodes read one from the disk, and
+//   it writes an index of its own before any rank starts.
+// - Each flush and each resume has a higher serial than any before, and so has its index's name.
+//   So no write of an earlier one can change what a reader finds, however late it comes.
+#pragma once
+
+#include "directory/rank_ranges.hpp"
+#include "directory/request.hpp"
+
+namespace pset {
+
+// A checkpoint that is committed in memory.
+struct KeptCommit {
+  CheckpointId id;
+  uint32_t ranks = 0;
+  PSET_FIELDS(id, ranks)
+};
+
+struct ShareClaim {
+  uint64_t number = 0;
+  NodeId node;
+  Runs ranks;
+  uint64_t renewals = 0;
+  PSET_FIELDS(number, node, ranks, renewals)
+};
+
+struct OpenFlush {
+  KeptCommit commit;
+  Occasion occasion = Occasion::kRoutine;
+  IndexName name;
+  std::string folder;
+  std::vector<ShareClaim> claims;  // only the first FlushTerms::width may write; the others wait
+  uint64_t claims_made = 0;
+  RankRanges written;
+  RankRanges failed;  // on one node; a second failure fails the flush
+  std::string why;    // of the last of those failures
+  std::vector<TarFile> files;
+
+  [[nodiscard]] bool is_written() const { return written.first_gap() >= commit.ranks; }
+  // The ranks that are written or claimed.
+  [[nodiscard]] RankRanges taken() const;
+  // Null if the node has none.
+  [[nodiscard]] const ShareClaim* claim_of(NodeId node) const;
+  PSET_FIELDS(commit, occasion, name, folder, claims, claims_made, written, failed, why, files)
+};
+
+struct FailedFlush {
+  uint64_t serial = 0;
+  CheckpointId id;
+  Occasion occasion = Occasion::kRoutine;
+  std::string why;
+  NodeId node;                 // that has said so
+  bool may_be_listed = false;  // by an index that was written late, so its files must stay
+  PSET_FIELDS(serial, id, occasion, why, node, may_be_listed)
+};
+
+struct Resume {
+  ResumeChosen chosen;    // its list lacks what is rejected
+  IndexName name;         // of the world's own index
+  uint32_t position = 0;  // in that list; its length if no checkpoint is left
+  RankRanges read;
+  std::string damage;  // the last that was found
+  bool is_done = false;
+
+  // Null if none is left.
+  [[nodiscard]] const Flushed* candidate() const {
+    return position < chosen.list.size() ? &chosen.list[position] : nullptr;
+  }
+  PSET_FIELDS(chosen, name, position, read, damage, is_done)
+};
+
+// The world tries an earlier checkpoint, since it has crashed again and again after this one.
+struct CheckpointTrial {
+  Flushed suspect;
+  bool is_passed = false;  // the world has got beyond it, so the next index leaves it out
+  PSET_FIELDS(suspect, is_passed)
+};
+
+struct FlushState {
+  std::optional<FlushTerms> terms;  // none unless the job has --flush
+  uint64_t run = 0;                 // 0 until a world has resumed
+  uint64_t serial = 0;
+  std::vector<Flushed> list;       // as the last index has it, newest first
+  std::optional<int64_t> current;  // the number from which the world would start again
+  std::optional<KeptCommit>
+      unflushed;         // the last commit, until it is on disk or the world goes back
+  CheckpointId flushed;  // the last that this job has flushed
+  std::optional<OpenFlush> open;
+  std::optional<FailedFlush> failure;  // of the last flush
+  std::optional<Resume> resume;        // the last
+  std::optional<Rejection> rejection;  // the last
+  bool is_rejecting = false;           // it is not yet on disk
+  uint32_t rejections = 0;             // by the program, since the world last got beyond them
+  std::optional<int64_t> highest_rejected;
+  std::optional<CheckpointTrial> trial;
+
+  // Why the log must not take the note. Whether a world that it names runs is the caller's to ask.
+  [[nodiscard]] Result<> check(const FlushNote& note) const;
+  // It does nothing unless the note passes check(). `world` is the last that has met.
+  void apply(const FlushNote& note, Version world);
+  void note_commit(const KeptCommit& commit);
+
+  // Whether the last commit needs no further try at a flush on that occasion.
+  [[nodiscard]] bool is_settled(Occasion occasion) const;
+  [[nodiscard]] bool is_resuming() const { return resume && !resume->is_done; }
+  [[nodiscard]] bool has_rejected_too_often() const;
+  // Whether a world that keeps crashing has an earlier checkpoint to try.
+  [[nodiscard]] bool can_go_back() const;
+  // What the index of the open flush lists, and what that of the resume lists.
+  [[nodiscard]] std::vector<Flushed> list_after_flush(const std::string& manifest) const;
+  [[nodiscard]] std::vector<Flushed> list_after_resume() const;
+  // For one who has asked, when the serial was `since`, for the flush of a commit or a later one.
+  // False while it may yet happen.
+  [[nodiscard]] Result<bool> has_flushed(CheckpointId id, uint64_t since) const;
+  // What a job gets in place of status 0, if the disk lacks what the log has.
+  [[nodiscard]] std::optional<End> loss() const;
+
+  PSET_FIELDS(terms, run, serial, list, current, unflushed, flushed, open, failure, resume,
+              rejection, is_rejecting, rejections, highest_rejected, trial)
+};
+
+// "8.3.41".
+[[nodiscard]] std::string to_string(const IndexName& name);
+
+}  // namespace pset

@@ -1,0 +1,198 @@
+#include "flush/commit.hpp"
+
+#include <algorithm>
+#include <charconv>
+
+#include "directory/flush_state.hpp"
+
+namespace pset::flush {
+namespace {
+
+constexpr const char* kManifestName = "manifest.json";
+
+using Names = std::vector<std::string>;
+
+std::string path_of(IndexName name) { return fmt::format("{}/{}", kIndexFolder, to_string(name)); }
+
+std::string path_of_run(uint64_t run) { return fmt::format("{}/{}", kRunsFolder, run); }
+
+// A folder that is missing lists nothing.
+Result<Names> names_in(Disk& disk, const std::string& folder) {
+  Result<Names> names = disk.list(folder);
+  return names || names.error().status != PSET_NOT_FOUND ? names : Names();
+}
+
+Result<uint64_t> last_run(Disk& disk) {
+  return names_in(disk, kRunsFolder).map([](const Names& names) {
+    uint64_t last = 0;
+    for (const std::string& name : names) {
+      uint64_t run = 0;
+      std::from_chars(name.data(), name.data() + name.size(), run);
+      if (std::to_string(run) == name) last = std::max(last, run);
+    }
+    return last;
+  });
+}
+
+Result<std::optional<IndexName>> newest_name(Disk& disk) {
+  return names_in(disk, kIndexFolder).map([](const Names& names) {
+    std::optional<IndexName> newest;
+    for (const std::string& name : names) newest = std::max(newest, parse_index_name(name));
+    return newest;
+  });
+}
+
+tl::unexpected<Error> overtaken(uint64_t run) {
+  return fail(kOvertaken, "a later job has taken the folder over, as run {}", run);
+}
+
+// A later job takes its run's number before it last reads the index. So either it sees this one, or
+// we see its number, and don't report a commit that it lacks.
+Result<> write_index(Disk& disk, const Tenure& tenure, IndexName name,
+                     const std::vector<Flushed>& list) {
+  const Result<bool> written = disk.publish(path_of(name), format_index({tenure.job, list}));
+  if (!written) return tl::unexpected(written.error());
+  if (Result<> held = check_tenure(disk, tenure); !held) return held;
+  return newest_name(disk).and_then([&](std::optional<IndexName> newest) -> Result<> {
+    if (*written && newest == name) return {};
+    return fail(kChanged, "another index has taken the place of {}", path_of(name));
+  });
+}
+
+// The index of a folder that has never been used is empty, and shows the other nodes which folder
+// is meant.
+Result<Findings> begin_folder(Disk& disk, const std::string& job) {
+  return disk.publish(path_of(IndexName()), format_index({job})).and_then([&](bool /*is_ours*/) {
+    return read_newest_index(disk);
+  });
+}
+
+// Checkpoints never come before the first index, so somebody has removed that.
+Error explain_no_index(Disk& disk) {
+  const Result<Names> names = names_in(disk, ".");
+  if (!names) return names.error();
+  const auto is_checkpoint = [](const std::string& name) {
+    return parse_folder_name(name).has_value();
+  };
+  if (std::ranges::none_of(*names, is_checkpoint)) return {PSET_NOT_FOUND, "it has no index"};
+  return {kDamaged, "it has checkpoints but no index, which may have been purged"};
+}
+
+}  // namespace
+
+Result<Findings> read_newest_index(Disk& disk) {
+  const Result<std::optional<IndexName>> newest = newest_name(disk);
+  if (!newest) return tl::unexpected(newest.error());
+  const std::optional<IndexName> name = *newest;
+  if (!name) return tl::unexpected(explain_no_index(disk));
+  const Result<std::string> text = disk.read(path_of(*name));
+  if (!text && text.error().status == PSET_NOT_FOUND)
+    return fail(kChanged, "{} has just been removed", path_of(*name));
+  const Result<Catalog> catalog = text.and_then(parse_index);
+  if (!catalog)
+    return fail(catalog.error().status, "{}: {}", path_of(*name), catalog.error().message);
+  return Findings{*name, checksum_of(*text), catalog->list};
+}
+
+Result<Manifest> read_manifest(Disk& disk, const Flushed& checkpoint) {
+  const std::string path = checkpoint.folder + "/" + kManifestName;
+  const Result<std::string> text = disk.read(path);
+  if (!text && text.error().status == PSET_NOT_FOUND) return fail(kDamaged, "{} is missing", path);
+  if (text && checksum_of(*text) != checkpoint.manifest)
+    return fail(kDamaged, "{} has a wrong checksum", path);
+  Result<Manifest> manifest = text.and_then(parse_manifest);
+  if (manifest && (manifest->ranks != checkpoint.ranks || manifest->number != checkpoint.number))
+    return fail(kDamaged, "{} is of another checkpoint", path);
+  return manifest;
+}
+
+Result<> check_tenure(Disk& disk, const Tenure& tenure) {
+  const Result<uint64_t> last = last_run(disk);
+  if (!last) return tl::unexpected(last.error());
+  const Result<std::string> holder = disk.read(path_of_run(tenure.run));
+  if (!holder && holder.error().status != PSET_NOT_FOUND) return tl::unexpected(holder.error());
+  if (holder != tenure.job + "\n") {
+    return fail(PSET_SYSTEM_ERROR, "it lacks this job's {}; it was removed, or is not shared",
+                path_of_run(tenure.run));
+  }
+  return *last > tenure.run ? overtaken(*last) : Result<>();
+}
+
+Result<> check_index(Disk& disk, IndexName name, const std::string& checksum) {
+  std::ignore = disk.list(kIndexFolder);  // this node may have cached that the name is missing
+  const Result<std::string> text = disk.read(path_of(name));
+  if (!text && text.error().status != PSET_NOT_FOUND) return tl::unexpected(text.error());
+  if (text && checksum_of(*text) == checksum) return {};
+  return fail(PSET_SYSTEM_ERROR, "it lacks the {} that rank 0's node sees; all nodes must share it",
+              path_of(name));
+}
+
+// A job that has its run must find that again, or an emptied folder would pass for a new one.
+Result<Findings> survey(Disk& disk, const Survey& task) {
+  const Tenure& tenure = task.tenure;
+  const Result<uint64_t> last = last_run(disk);
+  if (!last) return tl::unexpected(last.error());
+  if (const Result<> held = tenure.run != 0 ? check_tenure(disk, tenure) : Result<>(); !held)
+    return tl::unexpected(held.error());
+  Result<Findings> found = read_newest_index(disk);
+  if (!found && found.error().status == PSET_NOT_FOUND && tenure.run == 0)
+    found = begin_folder(disk, tenure.job);
+  if (found) found->run = tenure.run != 0 ? tenure.run : std::max(*last, found->index.run) + 1;
+  return found;
+}
+
+Result<Findings> adopt(Disk& disk, const Adopt& task) {
+  const Tenure& tenure = task.tenure;
+  const Result<bool> taken = disk.publish(path_of_run(tenure.run), tenure.job + "\n");
+  if (!taken) return tl::unexpected(taken.error());
+  if (!*taken) return fail(kChanged, "another job has taken {}", path_of_run(tenure.run));
+  return newest_name(disk)
+      .and_then([&](std::optional<IndexName> newest) -> Result<> {
+        if (newest != task.newest && newest != task.name)
+          return fail(kChanged, "a newer index has been written");
+        return check_tenure(disk, tenure);
+      })
+      .and_then([&] { return write_index(disk, tenure, task.name, task.list); })
+      .map([] { return Findings(); });
+}
+
+Result<Findings> commit(Disk& disk, const CommitFlush& task) {
+  std::vector<Flushed> list = task.list;
+  Flushed& fresh = list.at(0);
+  if (const Result<> held = check_tenure(disk, task.tenure); !held)
+    return tl::unexpected(held.error());
+  // A node that has lost its claim may have left a file, which `tar -x` must not be given.
+  for (const std::string& name : disk.list(fresh.folder).value_or(Names())) {
+    if (name.ends_with(".tar") && std::ranges::count(task.files, name, &TarFile::name) == 0)
+      disk.remove(fresh.folder + "/" + name);
+  }
+  for (const TarFile& file : task.files) {
+    const std::string path = fresh.folder + "/" + file.name;
+    if (disk.size_of(path) != file.bytes)
+      return fail(PSET_SYSTEM_ERROR, "{} is not as its node has written it", path);
+  }
+  const std::string manifest = format_manifest({fresh.number, fresh.ranks, task.files});
+  fresh.manifest = checksum_of(manifest);
+  return disk.publish(fresh.folder + "/" + kManifestName, manifest)
+      .and_then([&](bool is_ours) -> Result<> {
+        if (!is_ours) return fail(PSET_SYSTEM_ERROR, "{} has another manifest", fresh.folder);
+        return write_index(disk, task.tenure, task.name, list);
+      })
+      .map([&] { return Findings{.checksum = fresh.manifest}; });
+}
+
+// Every later index is made from this one's list, or adds folders with higher names.
+Result<Findings> prune(Disk& disk, const Prune& task) {
+  for (const std::string& name : disk.list(kIndexFolder).value_or(Names())) {
+    if (const std::optional<IndexName> index = parse_index_name(name); index && *index < task.name)
+      disk.remove(path_of(*index));
+  }
+  for (const std::string& name : disk.list(".").value_or(Names())) {
+    const std::optional<IndexName> index = parse_folder_name(name);
+    if (index && *index < task.name && std::ranges::count(task.list, name, &Flushed::folder) == 0)
+      disk.remove(name);
+  }
+  return Findings();
+}
+
+}  // namespace pset::flush

@@ -1,0 +1,59 @@
+#include "flush/held_parts.hpp"
+
+#include <fcntl.h>
+
+namespace pset::flush {
+
+namespace fs = std::filesystem;
+
+void HeldParts::hold(const keep::Part& part) {
+  const std::lock_guard lock(mutex_);
+  keep::Store::Entry entry = store_.find(part);
+  if (!entry.checksum || held_.contains(part)) return;
+  const fs::path from = store_.path_of(part);
+  fs::path to = fs::path(from).replace_filename(fmt::format("held.{}", ++count_));
+  if (::rename(from.c_str(), to.c_str()) == 0) held_[part] = {std::move(to), std::move(entry)};
+}
+
+std::vector<keep::Part> HeldParts::held() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<keep::Part> parts;
+  for (const auto& [part, held] : held_) parts.push_back(part);
+  return parts;
+}
+
+std::vector<fs::path> HeldParts::release(const std::vector<keep::Part>& parts,
+                                         const FlushState& log, CheckpointId logged) {
+  const bool is_log_behind = logged < store_.committed();
+  const std::lock_guard lock(mutex_);
+  std::vector<fs::path> folders;
+  for (const keep::Part& part : parts) {
+    const bool is_needed =
+        (is_log_behind && part.id >= logged) || (log.unflushed && log.unflushed->id == part.id) ||
+        (log.open && log.open->commit.id == part.id && !log.open->written.contains(part.rank));
+    if (!is_needed) folders.push_back(held_.extract(part).mapped().folder);
+  }
+  return folders;
+}
+
+std::vector<uint32_t> HeldParts::ranks_of(CheckpointId id) const {
+  const std::lock_guard lock(mutex_);
+  std::set<uint32_t> ranks;
+  for_each_number(store_.ranks_of(id), [&](uint32_t rank) { ranks.insert(rank); });
+  for (const auto& [part, held] : held_) {
+    if (part.id == id) ranks.insert(part.rank);
+  }
+  return {ranks.begin(), ranks.end()};
+}
+
+Result<HeldParts::Opened> HeldParts::open(const keep::Part& part) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = held_.find(part);
+  const Held held =
+      found != held_.end() ? found->second : Held{store_.path_of(part), store_.find(part)};
+  Descriptor folder(::open(held.folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (folder && held.entry.checksum) return Opened{std::move(folder), held.entry};
+  return fail(PSET_SYSTEM_ERROR, "rank {}'s files are no longer in memory", part.rank);
+}
+
+}  // namespace pset::flush

@@ -1,0 +1,88 @@
+// A launcher's checkpoints on disk. A thread of its own shows the log to the Flusher and the
+// Resumer, and carries out their effects, so nothing here holds up the launcher or a rank's seal.
+#pragma once
+
+#include <condition_variable>
+
+#include "flush/flusher.hpp"
+#include "flush/held_parts.hpp"
+#include "flush/helper_process.hpp"
+#include "flush/resumer.hpp"
+#include "keep/disk_tier.hpp"
+#include "keep/threads.hpp"
+#include "local/admin.hpp"
+
+namespace pset::flush {
+
+class Service : public keep::DiskTier {
+ public:
+  Service(Settings settings, keep::Store& store);
+
+  void hold(const keep::Part& part) override;
+  [[nodiscard]] Result<std::optional<int64_t>> restore(const Restart& restart,
+                                                       const Patience& patience) override;
+  [[nodiscard]] Result<int64_t> await_flush(CheckpointId id, const Patience& patience) override;
+
+  // A world begins, with these ranks on this node.
+  void begin(Version world, const std::map<uint32_t, keep::Role>& ranks);
+  // For a launcher that is about to exit, and whose ranks' seals are settled: true while it must
+  // stay for a flush. The first call asks for that flush.
+  [[nodiscard]] bool is_awaited();
+  // For the user.
+  [[nodiscard]] std::vector<std::string> take_lines();
+  // The first number that was given up, if that world follows a rejection.
+  [[nodiscard]] std::optional<int64_t> rejected_before(Version world) const;
+
+ private:
+  // A machine's task.
+  struct Work {
+    std::vector<Descriptor> folders;  // that the process reads
+    std::optional<HelperProcess> process;
+  };
+  struct Resuming {
+    Restart restart;
+    Resumer resumer;
+    std::optional<StartRanks> start;
+  };
+
+  void ring() const;
+  void run();
+  [[nodiscard]] bool wait();
+  // These need the lock.
+  template <class Machine>
+  void serve(Work& work, Machine& machine);
+  void step(const admin::Status& status, Duration elapsed);
+  [[nodiscard]] Holding holding() const;
+  [[nodiscard]] std::optional<Occasion> need(const Holding& held) const;
+  void carry_out(Effect& effect, Work& work);
+  [[nodiscard]] Result<> fill_in(Task& task, Work& work) const;
+  [[nodiscard]] SavedRole saved(keep::Role role) const;
+
+  const Settings settings_;
+  keep::Store& store_;
+  HeldParts parts_;
+  const Descriptor bell_;
+
+  // Only the thread uses these.
+  Work flushing_;
+  Work reading_;
+  std::vector<admin::Submit> submits_;
+
+  mutable std::mutex mutex_;  // for the rest
+  std::condition_variable stepped_;
+  Facts facts_;
+  SetName world_;  // as the log has it
+  Version own_world_;
+  std::vector<uint32_t> own_ranks_;
+  Flusher flusher_;
+  std::shared_ptr<Resuming> resuming_;
+  std::shared_ptr<Resuming> served_;  // the one whose task `reading_` has
+  bool is_leaving_ = false;
+  std::optional<Duration> leaving_since_;
+  bool is_awaited_ = true;
+  bool is_active_ = false;  // so the log is read often
+  std::vector<std::string> lines_;
+  keep::Threads threads_;
+};
+
+}  // namespace pset::flush

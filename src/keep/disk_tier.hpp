@@ -1,0 +1,38 @@
+// What checkpoints in memory need of those on disk, which src/flush has. Any thread may call.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "keep/store.hpp"
+
+namespace pset::keep {
+
+class DiskTier {
+ public:
+  // A world that has no checkpoint in memory, as one node has it.
+  struct Restart {
+    Version world;
+    uint32_t size = 0;
+    std::map<uint32_t, Role> roles;  // by rank
+    std::filesystem::path homes;
+    bool is_last_chance = false;  // one more crash would end the job
+  };
+  // A wait asks this about ten times a second, and fails with its error.
+  using Patience = std::function<Result<>()>;
+
+  DiskTier() = default;
+  DiskTier(const DiskTier&) = delete;
+  DiskTier& operator=(const DiskTier&) = delete;
+  virtual ~DiskTier() = default;
+
+  // The store is about to drop the part. If a flush may need it, its folder is taken away.
+  virtual void hold(const Part& part) = 0;
+  // Fills each home's `last`, waits for the whole world, and gives the checkpoint's number.
+  [[nodiscard]] virtual Result<std::optional<int64_t>> restore(const Restart& restart,
+                                                               const Patience& patience) = 0;
+  // Has that commit or a later one flushed, and gives its number.
+  [[nodiscard]] virtual Result<int64_t> await_flush(CheckpointId id, const Patience& patience) = 0;
+};
+
+}  // namespace pset::keep

@@ -1,0 +1,52 @@
+#include "planning/flushes.hpp"
+
+#include "directory/limits.hpp"
+
+namespace pset {
+namespace {
+
+Result<> check_running(Version world, const Directory& directory) {
+  const WorldState& logged = directory.world();
+  if (logged.current && logged.set.version == world && !directory.ended()) return {};
+  return fail(PSET_SUPERSEDED, "that world is not running");
+}
+
+Change change_for(const FlushNote& note, const Rejection& rejection, const Directory& directory) {
+  const SetName& world = directory.world().set;
+  std::string why = fmt::format("checkpoints from {} on are rejected", rejection.from.value_or(0));
+  if (!rejection.reason.empty()) why += ": " + rejection.reason;
+  why.resize(std::min(why.size(), kMaxReasonBytes));
+  Change change{.note = WorldNote{world, RestartAsked{why}}, .flush = note};
+  if (const std::optional<MemoryCheckpoint>& last = directory.in_memory();
+      last && last->fate == MemoryCheckpoint::Fate::kCommitted &&
+      last->id.number >= rejection.from) {
+    change.in_memory = {world, last->id, last->ranks, MemoryCheckpoint::Fate::kLost,
+                        "it is rejected"};
+  }
+  return change;
+}
+
+}  // namespace
+
+Result<Change> plan_flush_note(FlushNote note, const Directory& directory) {
+  const FlushState& state = directory.flush();
+  if (note.node.value >= kMaxNodes)
+    return fail(PSET_BAD_ARGUMENT, "there is no node {}", note.node.value);
+  auto* rejection = std::get_if<Rejection>(&note.what);
+  const auto* chosen = std::get_if<ResumeChosen>(&note.what);
+  Result<> fit;
+  if (chosen) fit = check_running(chosen->world, directory);
+  if (state.resume && std::holds_alternative<Resumed>(note.what))
+    fit = check_running(state.resume->chosen.world, directory);
+  if (rejection) {
+    fit = check_running(rejection->world, directory);
+    if (!rejection->from) rejection->from = state.current;
+    if (rejection->reason.size() > kMaxReasonBytes)
+      fit = fail(PSET_BAD_ARGUMENT, "a reason has {} bytes at most", kMaxReasonBytes);
+  }
+  return fit.and_then([&] { return state.check(note); }).map([&] {
+    return rejection ? change_for(note, *rejection, directory) : Change{.flush = note};
+  });
+}
+
+}  // namespace pset

@@ -1,0 +1,409 @@
+#include "simulation.hpp"
+
+#include <list>
+#include <random>
+
+#include "base/overloaded.hpp"
+#include "fake_disk.hpp"
+#include "flush/flusher.hpp"
+#include "flush/resumer.hpp"
+
+namespace pset::flush {
+namespace {
+
+constexpr uint32_t kRanks = 3;  // one on each node, whose buddy is the next
+constexpr int kStormTurns = 1500;
+constexpr int kCalmTurns = 3000;
+constexpr Duration kTurn = std::chrono::milliseconds(200);
+
+struct Violation {
+  std::string what;
+};
+
+// A checkpoint's bytes name it and all that it was computed from, as "1.4.7." does.
+using Lineage = std::string;
+
+Result<Findings> write_share(Disk& disk, const WriteShare& task, const Lineage& bytes) {
+  TarFile file{task.name, {}, bytes.size(), 0, "none"};
+  for (const RankFolder& rank : task.ranks) append(file.ranks, rank.rank);
+  return check_tenure(disk, task.tenure)
+      .and_then([&] { return disk.publish(task.folder + "/" + task.name, bytes); })
+      .and_then([&](bool is_ours) -> Result<Findings> {
+        if (is_ours) return Findings{.file = file};
+        return fail(PSET_SYSTEM_ERROR, "it exists");
+      });
+}
+
+// Gives the bytes as Findings::checksum.
+Result<Findings> read_rank(Disk& disk, const Flushed& checkpoint, uint32_t rank) {
+  return read_manifest(disk, checkpoint)
+      .and_then([&](const Manifest& manifest) -> Result<Findings> {
+        const auto has_rank = [&](const TarFile& file) {
+          return std::ranges::count(expand(file.ranks), rank) > 0;
+        };
+        const Result<std::string> bytes = disk.read(
+            checkpoint.folder + "/" + std::ranges::find_if(manifest.files, has_rank)->name);
+        if (bytes) return Findings{.checksum = *bytes};
+        return fail(bytes.error().status == PSET_NOT_FOUND ? kDamaged : PSET_SYSTEM_ERROR,
+                    "unread");
+      });
+}
+
+class Simulation {
+ public:
+  Simulation(uint64_t seed, Tally& tally) : dice_(seed), tally_(tally) {
+    options_ = {.every = std::chrono::seconds(draw(2) * 5),
+                .limit = std::chrono::seconds(20),
+                .terms = {2, 1 + draw(kRanks), UINT32_MAX}};
+    begin_job();
+  }
+
+  void run() {
+    for (int turn = 0; turn < kStormTurns; ++turn) {
+      if (draw(60) == 0) strike();
+      take_turn();
+    }
+    is_calm_ = true;
+    is_full_ = false;
+    for (Node& node : nodes_) node.paused_turns = 0;
+    const uint64_t flushes = tally_.flushes;
+    for (int turn = 0; tally_.flushes < flushes + 2; ++turn) {
+      require(turn < kCalmTurns, "flushes no more after the faults");
+      take_turn();
+    }
+  }
+
+ private:
+  using Running = std::unique_ptr<SteppedTask>;
+  struct Node {
+    Flusher flusher;
+    std::optional<Resumer> resumer;
+    Running flushing;
+    Running reading;
+    std::set<std::pair<CheckpointId, uint32_t>> parts;
+    Facts facts;
+    std::optional<Lineage> read;  // by its last Restore
+    bool has_started = false;
+    int paused_turns = 0;
+  };
+
+  uint32_t draw(uint32_t bound) { return dice_() % bound; }
+  bool is_unlucky(uint32_t one_in) { return !is_calm_ && draw(one_in) == 0; }
+  static void require(bool holds, const char* otherwise) {
+    if (!holds) throw Violation{otherwise};
+  }
+
+  // ---- Jobs, worlds and faults ----
+
+  void freeze(Running& task) {
+    if (task) frozen_.emplace_back(job_, std::move(task));
+  }
+
+  Node fresh_node() { return {{options_, fmt::format("w{}", ++names_)}}; }
+
+  void begin_job() {
+    for (Node& node : nodes_) {
+      freeze(node.flushing);
+      freeze(node.reading);
+    }
+    ++job_;
+    nodes_.clear();
+    for (uint32_t rank = 0; rank < kRanks; ++rank) nodes_.push_back(fresh_node());
+    log_ = {};
+    notes_.clear();
+    memory_.reset();
+    bytes_.clear();
+    world_ = {};
+    begin_world(false);
+  }
+
+  void begin_world(bool is_last_chance) {
+    world_ = world_.next();
+    for (uint32_t rank = 0; rank < kRanks; ++rank) {
+      Node& node = nodes_[rank];
+      freeze(node.reading);
+      node.resumer.reset();
+      node.read.reset();
+      node.has_started = memory_.has_value();
+      memory_ ? spread(*memory_)
+              : void(node.resumer.emplace(options_, Start{world_, kRanks, {rank}, is_last_chance}));
+    }
+  }
+
+  void spread(CheckpointId id) {
+    for (uint32_t rank = 0; rank < kRanks; ++rank) {
+      nodes_[rank].parts.emplace(id, rank);
+      nodes_[(rank + 1) % kRanks].parts.emplace(id, rank);
+    }
+  }
+
+  void lose(Node& node) {
+    freeze(node.flushing);
+    freeze(node.reading);
+    node = fresh_node();
+  }
+
+  void strike() {
+    const uint32_t rank = draw(kRanks);
+    switch (draw(9)) {
+      case 0:
+      case 1:
+        return begin_job();
+      case 2:
+        lose(nodes_[(rank + 1) % kRanks]);
+        memory_.reset();
+        [[fallthrough]];
+      case 3:
+        lose(nodes_[rank]);
+        return begin_world(false);
+      case 4:
+        if (log_.can_go_back()) memory_.reset();
+        return begin_world(true);
+      case 5:
+        return reject();
+      case 6:
+        return void(is_full_ = !is_full_ && draw(2) == 0);
+      case 7:
+        return void(nodes_[rank].paused_turns = static_cast<int>(draw(100)));
+      default:
+        return freeze(nodes_[rank].flushing);  // it hangs, as far as its launcher can tell
+    }
+  }
+
+  void reject() {
+    const int64_t from = log_.current.value_or(0) - draw(4);
+    const FlushNote note{.what = Rejection{world_, from, draw(4) == 0}};
+    if (!log_.check(note)) return;
+    ++tally_.rejections;
+    log_.apply(note, world_);
+    if (memory_ && memory_->number >= from) memory_.reset();
+    // From now on the disk may lack what is rejected, though it need not until the world resumes.
+    std::erase_if(reported_, [&](const auto& one) { return one.first >= from; });
+    // A start over gives up the earlier ones too, which were pruned long ago.
+    if (std::ranges::none_of(log_.list, [&](const Flushed& one) { return one.number < from; }))
+      reported_.clear();
+    rejected_from_ = std::min(rejected_from_, from);
+    begin_world(false);
+  }
+
+  void commit() {
+    const CheckpointId id{world_, log_.current.value_or(0) + 1};
+    lineage_ += fmt::format("{}.", ++names_);
+    bytes_[id] = lineage_;
+    computed_.insert(lineage_);
+    memory_ = id;
+    spread(id);
+    log_.note_commit({id, kRanks});
+  }
+
+  // ---- The log ----
+
+  void deliver(const FlushNote& note) {
+    const auto* chosen = std::get_if<ResumeChosen>(&note.what);
+    const bool resumes = std::holds_alternative<Resumed>(note.what);
+    if (!log_.check(note) || (chosen && chosen->world != world_) ||
+        (resumes && log_.resume && log_.resume->chosen.world != world_)) {
+      return;
+    }
+    log_.apply(note, world_);
+    if (std::holds_alternative<FlushCommitted>(note.what)) {
+      ++tally_.flushes;
+      reported_.emplace_back(log_.flushed.number, bytes_.at(log_.flushed));
+    }
+    if (resumes) note_resume();
+    check_folder();
+  }
+
+  void note_resume() {
+    ++tally_.resumes;
+    lineage_ = nodes_[0].read.value_or("");
+    for (const Node& node : nodes_)
+      require(node.read == lineage_, "ranks start from different checkpoints");
+    require(!log_.current || *log_.current < rejected_from_ || !log_.rejection,
+            "resumes from one that was rejected");
+    rejected_from_ = INT64_MAX;
+    if (log_.trial) {
+      ++tally_.trials;
+      std::erase_if(reported_, [&](const auto& one) { return !lineage_.starts_with(one.second); });
+    }
+    require(reported_.empty() || lineage_.starts_with(reported_.back().second),
+            "resumes from before one that was reported as flushed");
+    // A trial's index still lists its suspect, and so do those that follow until it is passed.
+    if (log_.trial) return;
+    std::erase_if(computed_, [&](const Lineage& one) { return !lineage_.starts_with(one); });
+  }
+
+  // As a new job would read it, if this one died now.
+  void check_folder() {
+    if (files_ == checked_ && reported_.size() == checked_reports_) return;
+    checked_ = files_;
+    checked_reports_ = reported_.size();
+    const Result<Findings> index = SteppedTask(files_, read_newest_index).finish();
+    require(index || index.error().status == PSET_NOT_FOUND, "the index can't be read");
+    Lineage found;
+    for (const Flushed& one : index.value_or(Findings()).list) {
+      std::set<Lineage> bytes;
+      for (uint32_t rank = 0; rank < kRanks; ++rank) {
+        const Result<Findings> read =
+            SteppedTask(files_, [&](Disk& disk) { return read_rank(disk, one, rank); }).finish();
+        require(read.has_value(), "the newest index lists one that is not whole");
+        bytes.insert(read->checksum);
+      }
+      require(bytes.size() == 1, "a checkpoint is a mixture");
+      if (found.empty()) found = *bytes.begin();
+    }
+    require(found.empty() || computed_.contains(found), "resumes from one that was given up");
+    require(reported_.empty() || found.starts_with(reported_.back().second),
+            "loses one that was reported as flushed");
+  }
+
+  // ---- Nodes ----
+
+  SteppedTask::Work work_for(const Task& task, const Node& node) const {
+    using Work = SteppedTask::Work;
+    const auto bind = [](auto procedure, auto own) -> Work {
+      return [=](Disk& disk) { return procedure(disk, own); };
+    };
+    return std::visit(
+        Overloaded{[&](const Survey& own) { return bind(survey, own); },
+                   [&](const Adopt& own) { return bind(adopt, own); },
+                   [&](const CommitFlush& own) { return bind(flush::commit, own); },
+                   [&](const Prune& own) { return bind(prune, own); },
+                   [&](const WriteShare& own) -> Work {
+                     const Lineage bytes =
+                         bytes_.at(node.facts.log.open.value_or(OpenFlush()).commit.id);
+                     return [=](Disk& disk) { return write_share(disk, own, bytes); };
+                   },
+                   [&](const Restore& own) -> Work {
+                     return [=](Disk& disk) {
+                       return check_index(disk, own.index, own.checksum)
+                           .and_then([&] {
+                             return own.checkpoint
+                                        ? read_rank(disk, *own.checkpoint, own.ranks[0].rank)
+                                        : Findings();
+                           })
+                           .map([](const Findings& read) {
+                             return Findings{.checksum = read.checksum, .run = kRead};
+                           });
+                     };
+                   },
+                   [&](const Discard& own) -> Work {
+                     return [=](Disk& disk) {
+                       for (const std::string& name : own.names)
+                         disk.remove(own.folder + "/" + name);
+                       return Result<Findings>();
+                     };
+                   },
+                   [](const auto& /*offline*/) -> Work { throw Violation{"an unknown task"}; }},
+        task);
+  }
+
+  void carry_out(const std::vector<Effect>& effects, Node& node, Running& task) {
+    for (const Effect& effect : effects) {
+      std::visit(
+          Overloaded{[&](Submit submit) {
+                       submit.note.node = node.facts.self;
+                       if (!is_unlucky(10)) notes_.push_back(std::move(submit.note));
+                     },
+                     [&](const StartTask& start) {
+                       freeze(task);
+                       task = std::make_unique<SteppedTask>(files_, work_for(start.task, node));
+                     },
+                     [&](StopTask) { freeze(task); }, [&](StartRanks) { node.has_started = true; },
+                     [&](const EndJob& job) { throw Violation{"ends the job: " + job.end.reason}; },
+                     [](const auto& /*words*/) {}},
+          effect);
+    }
+  }
+
+  template <class Machine>
+  void advance(Running& task, Machine& machine, Node& node) {
+    for (uint32_t count = draw(6); task && count > 0; --count) {
+      machine.progressed();
+      const std::optional<Result<Findings>> outcome = task->step(is_full_ && draw(2) == 0);
+      check_folder();
+      if (!outcome) continue;
+      if (*outcome && (*outcome)->run == kRead) node.read = (*outcome)->checksum;
+      machine.finished(*outcome);
+      task.reset();
+    }
+  }
+
+  void serve(Node& node, uint32_t rank) {
+    if (node.paused_turns > 0) return void(--node.paused_turns);
+    const Duration now = node.facts.now + kTurn;
+    if (node.facts.job.empty() || !is_unlucky(4))
+      node.facts = {now, NodeId(rank), fmt::format("job {}", job_), world_, true, false, log_};
+    node.facts.now = now;
+    const FlushState& log = node.facts.log;
+    const CheckpointId id = (log.open ? log.open->commit : log.unflushed.value_or(KeptCommit())).id;
+    Holding holding;
+    for (uint32_t held = 0; held < kRanks; ++held) {
+      if (node.parts.contains({id, held}))
+        (held == rank ? holding.own : holding.guests).push_back(held);
+    }
+    const bool needs = node.resumer && node.resumer->needs_flush();
+    carry_out(node.flusher.step(node.facts, holding,
+                                needs ? std::optional(Occasion::kLastCopy) : std::nullopt),
+              node, node.flushing);
+    advance(node.flushing, node.flusher, node);
+    if (!node.resumer) return;
+    Resumer& resumer = *node.resumer;
+    carry_out(resumer.step(node.facts), node, node.reading);
+    advance(node.reading, resumer, node);
+  }
+
+  void take_turn() {
+    if (std::ranges::all_of(nodes_, &Node::has_started) && draw(8) == 0) commit();
+    for (uint32_t rank = 0; rank < kRanks; ++rank) serve(nodes_[rank], rank);
+    for (const FlushNote& note : std::exchange(notes_, {}))
+      is_unlucky(3) ? notes_.push_back(note) : deliver(note);
+    if (frozen_.empty() || draw(25) != 0) return;
+    const auto thawed = std::next(frozen_.begin(), draw(frozen_.size()));
+    for (uint32_t count = 1 + draw(12); count > 0; --count) {
+      tally_.late_steps += thawed->first != job_ ? 1 : 0;
+      const bool is_over = thawed->second->step().has_value();
+      check_folder();
+      if (is_over) return void(frozen_.erase(thawed));
+    }
+  }
+
+  static constexpr uint64_t kRead = UINT64_MAX;  // as Findings::run, it marks those of a Restore
+
+  std::mt19937_64 dice_;
+  Tally& tally_;
+  Options options_;
+  uint64_t names_ = 0;
+  bool is_calm_ = false;
+  bool is_full_ = false;
+  Files files_;
+  std::list<std::pair<uint64_t, Running>> frozen_;  // with their jobs
+
+  uint64_t job_ = 0;
+  Version world_;
+  FlushState log_;
+  std::vector<FlushNote> notes_;  // on their way
+  std::vector<Node> nodes_;
+  std::optional<CheckpointId> memory_;
+  std::map<CheckpointId, Lineage> bytes_;
+
+  Lineage lineage_;                                    // of the ranks' state
+  std::set<Lineage> computed_;                         // and not given up since
+  std::vector<std::pair<int64_t, Lineage>> reported_;  // as flushed, and not rejected
+  int64_t rejected_from_ = INT64_MAX;
+  Files checked_;
+  size_t checked_reports_ = 0;
+};
+
+}  // namespace
+
+std::string play(uint64_t seed, Tally& tally) {
+  try {
+    Simulation(seed, tally).run();
+    return "";
+  } catch (const Violation& violation) {
+    return violation.what;
+  }
+}
+
+}  // namespace pset::flush
