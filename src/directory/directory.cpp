@@ -191,6 +191,15 @@ void Directory::apply_values(const Change& change) {
     values_[kept->set.name] = {kept->value, kept->value, kept->set.version};
 }
 
+static Bitmap nodes_in(const Directory& directory, const SetPointer& set) {
+  Bitmap nodes;
+  for (const Slot slot : set->members.slots()) {
+    const auto record = is_vacant(slot) ? std::nullopt : directory.process(holder(slot));
+    if (record) nodes.set(record->node);
+  }
+  return nodes;
+}
+
 // A world begins without a vacancy, so any that it has is of a dispensable node.
 bool Directory::has_lost_only_finished(const SetPointer& before) const {
   const SetPointer after = before ? view_.find(before->id.name) : nullptr;
@@ -208,7 +217,13 @@ bool Directory::has_lost_only_finished(const SetPointer& before) const {
 void Directory::apply_world(Index index, Duration time, const Change& change,
                             const SetPointer& before) {
   static const Family launchers = family_named(kLaunchersFamily);
-  world_.apply(time, change, has_lost_only_finished(before));
+  const bool is_harmless = has_lost_only_finished(before);
+  world_.apply(time, change, is_harmless);
+  // A node that has only just come into the set runs none of the world's ranks.
+  if (is_harmless) {
+    world_.dispensable.merge(nodes_in(*this, view_.find(before->id.name)) -
+                             nodes_in(*this, before));
+  }
   if (const auto kept = checkpoint_in(change); kept && kept->set.name == world_.set.name) {
     checkpoint_ = {kept->value, time, index};
     if (change.kept) on_disk_ = checkpoint_;

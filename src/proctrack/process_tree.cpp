@@ -304,6 +304,16 @@ void Ranks::run_until(Time until) {
   warden_->wake();
 }
 
+bool Ranks::has_failed_load() const {
+  const auto is_unloaded = [](const ProcessRecord& process) {
+    return process.role == ProcessRecord::Role::kLoading && process.end &&
+           process.end->exit.value_or(Exit()).status == kNotFound;
+  };
+  return std::ranges::any_of(ranks_, [&](const Rank& rank) {
+    return std::ranges::any_of(rank.program.history().processes, is_unloaded);
+  });
+}
+
 bool Ranks::has_given(int warning) const {
   return std::ranges::any_of(ranks_,
                              [&](const Rank& one) { return one.warnings.has_given(warning); });

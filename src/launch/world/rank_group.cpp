@@ -390,13 +390,15 @@ bool Crew::is_start_stuck(Time now) {
   return !suspects.empty() && part.execs.is_one_stuck(now, part.ranks, suspects, proof);
 }
 
-// A wrapper may set the libraries' path itself, so of its program only the file is looked for.
+// A wrapper may set the libraries' path itself, so there the loader must have missed one too.
 bool Crew::lacks_program_file() const {
   if (!present_->has_failed_start) return false;
   if (present_->ranks.has_failed_exec()) return true;
   return std::ranges::any_of(present_->world.local, [&](const LocalRank& rank) {
     const Program& program = plan_.programs[rank.program];
-    return plan_.is_wrapped ? !find_program(program.file) : lacks_library(program);
+    if (!plan_.is_wrapped) return lacks_library(program);
+    return !find_program(program.file) ||
+           (present_->ranks.has_failed_load() && lacks_library(program));
   });
 }
 

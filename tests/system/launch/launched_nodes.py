@@ -40,10 +40,10 @@ class Nodes:
         assert done.returncode == 0, done.stderr
         return done.stdout
 
-    def launch(self, node, *words, prefix=(), **variables):
+    def launch(self, node, *words, prefix=(), slots=1, **variables):
         with open(self.folder / "output", "a") as output:
             self.launchers[node] = self.cluster.start(
-                [*prefix, BIN / "pset", "launch", "--dir", self.job.dir(node), "--slots=1",
+                [*prefix, BIN / "pset", "launch", "--dir", self.job.dir(node), f"--slots={slots}",
                  "--bind=none", *words], cwd=self.folder, env=self.job.env | variables,
                 stdin=subprocess.DEVNULL, stdout=output, stderr=output)
         return self.launchers[node]

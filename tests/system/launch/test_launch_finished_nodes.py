@@ -60,6 +60,29 @@ def test_finished_nodes_can_be_lost_in_turn(make_cluster):
     assert nodes.status_of(2) == 0 and "runs in 1" not in nodes.output()
 
 
+def test_the_spare_in_a_finished_nodes_place_can_be_lost_too(make_cluster):
+    nodes = launch(make_cluster, 1)
+    lose(nodes, 3)
+    lose(nodes, 4)
+    release(nodes, 0, 1)
+    assert nodes.status_of(1) == 0 and "runs in 1" not in nodes.output()
+
+
+def test_the_loss_of_a_node_that_runs_ranks_counts_though_it_has_a_finished_ones_too(make_cluster):
+    nodes = Nodes(make_cluster(), 5).begin(layout=THREE_RANKS)
+    words = ["bash", "-c", f"echo runs in $PSET_RESTARTS; [ $PSET_RESTARTS != 0 ] || {AWAIT_GO}"]
+    for node, first_rank, slots in (1, 0, 1), (3, 1, 1), (2, 2, 2):
+        nodes.launch(node, f"--first-rank={first_rank}", *words, slots=slots)
+    nodes.await_words("runs in 0", 3)
+    nodes.await_spares(1)
+    release(nodes, 1)
+    nodes.expect(lambda: "node 2 has finished its part" in nodes.pset("log", "--all"))
+    lose(nodes, 3)
+    lose(nodes, 2)
+    nodes.launch(4, "--first-rank=4", *words, slots=2)
+    check_the_world_runs_again(nodes)
+
+
 def test_a_signal_to_a_finished_launcher_stops_no_rank(make_cluster):
     nodes = launch(make_cluster, 1)
     nodes.launchers[3].terminate()

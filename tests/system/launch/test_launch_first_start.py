@@ -11,15 +11,17 @@ from test_launch_bad_nodes import BadNode, undo  # noqa: F401
 
 MPI = f"{PMI_INIT}; {PMI_BARRIER}; echo cmd=finalize >&$PMI_FD; read -r _ <&$PMI_FD"
 AWAIT_GO = "until [ -e go ]; do sleep 0.05; done"
+STEPS = "int step(void); int main(void) { return step(); }"
+STEPS_IN_MPI = """#include <mpi.h>
+    int step(void); int main(void) { return MPI_Init(0, 0) || step() || MPI_Finalize(); }"""
 
 
-def build_model(folder: Path) -> dict[str, str]:
+def build_model(folder: Path, main: str = STEPS, compiler: str = "cc") -> dict[str, str]:
     """Builds `model`, and returns the variables with which it finds its library."""
     (folder / "lib").mkdir()
     for source, *flags in [("int step(void) { return 0; }", "-shared", "-o", "lib/libstep.so"),
-                           ("int step(void); int main(void) { return step(); }",
-                            "-Llib", "-lstep", "-o", "model")]:
-        subprocess.run(["cc", "-fPIC", "-xc", "-", *flags], input=source, text=True, check=True,
+                           (main, "-Llib", "-lstep", "-o", "model")]:
+        subprocess.run([compiler, "-fPIC", "-xc", "-", *flags], input=source, text=True, check=True,
                        cwd=folder)
     return {"LD_LIBRARY_PATH": str(folder / "lib")}
 
@@ -42,6 +44,28 @@ def test_a_node_that_lacks_a_library_in_the_first_world_costs_no_job(make_cluste
     assert "could not start here" in nodes.pset("log")
 
 
+@pytest.mark.parametrize("script", ["./model || exit", "./model; echo done"],
+                         ids=["passed-on", "dropped"])
+def test_a_node_that_lacks_a_wrapped_programs_library_costs_no_job(make_cluster, script):
+    nodes = Nodes(make_cluster(), 3).begin()
+    variables = build_model(nodes.folder, STEPS_IN_MPI, "mpicc.mpich")
+    words = ["--wrapped=./model", "sh", "-c", script]
+    launch_with_the_spare_first(nodes, words, words, **variables)
+    nodes.launch(2, "--first-rank=1", *words, **variables)
+    assert nodes.status_of(2) == 0
+    assert "could not start here" in nodes.pset("log")
+
+
+def test_a_mistyped_step_fails_the_job_of_a_wrapper_that_sets_the_libraries_path(make_cluster):
+    nodes = Nodes(make_cluster(), 3).begin()
+    build_model(nodes.folder, STEPS_IN_MPI, "mpicc.mpich")
+    words = ["--wrapped=./model", "sh", "-ec",
+             "[ $PSET_WORLD_RANK$PSET_RESTARTS != 00 ] || ./mistyped; LD_LIBRARY_PATH=lib ./model"]
+    launch_with_the_spare_first(nodes, words, words)
+    nodes.launch(2, "--first-rank=1", *words)
+    assert nodes.status_of(2) == 127
+
+
 @pytest.mark.parametrize("wrapped", [False, True], ids=["direct", "wrapped"])
 def test_a_node_that_has_lost_the_program_in_the_first_world_costs_no_job(make_cluster, wrapped):
     nodes = Nodes(make_cluster(), 3).begin()
@@ -61,7 +85,7 @@ def test_a_library_that_is_missing_everywhere_ends_a_job_with_spares(make_cluste
     build_model(nodes.folder)
     launch_with_the_spare_first(nodes, ["./model"], ["./model"])
     nodes.launch(2, "--first-rank=1", "./model")
-    assert nodes.job.pset(3, "wait", "--timeout", "60s").returncode == 127
+    assert nodes.job.pset(3, "wait", "--id", nodes.job.id, "--timeout", "60s").returncode == 127
 
 
 def test_one_ranks_mistyped_step_fails_the_job_though_the_others_have_started(make_cluster):
