@@ -33,7 +33,7 @@ and that an orphan's 126 or 127 belongs to every rank. The search of a file for 
 Three things do not count, since each failed a sound job:
 
 - **SIGPIPE.** In `list | head` it is a race, so the job's status would be one too.
-- **A fork without an exec, outside a shell.** Python's `multiprocessing` ends its workers with SIGTERM, and `subprocess` forks to find that a tool is missing.
+- **A fork without an exec, outside a shell.** Python's `multiprocessing` ends its workers with SIGTERM, and `subprocess` forks to find that a tool is missing. So too [a worker that runs the same executable](bugs/a-programs-workers-gave-it-74.md).
 - **LeakSanitizer's helper,** which is reaped by a raw system call. Every program with AddressSanitizer looked like a static wrapper.
 
 **The price.** A script without MPI that uses `if grep -q`, or a Python program whose `git rev-parse` or `os.system` fails, now needs `--trust-wrapper`. It still runs to its end, once. The PyTorch example gets 0 with no flag, with PyTorch 2.14.

@@ -1,7 +1,10 @@
 #include "inject/observe/commands.hpp"
 
+#include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <atomic>
+#include <cstdio>
 #include <cstdlib>
 
 #include "inject/common/report.hpp"
@@ -39,7 +42,33 @@ Zombie examine(pid_t pid) {
   return zombie;
 }
 
+// The workers that this process has sent SIGTERM and has yet to reap. A free entry is 0.
+std::array<std::atomic<pid_t>, 1024> dismissed{};
+
+bool replace_dismissed(pid_t before, pid_t after) {
+  return std::ranges::any_of(dismissed, [&](std::atomic<pid_t>& entry) {
+    pid_t expected = before;
+    return entry == before && entry.compare_exchange_strong(expected, after);
+  });
+}
+
+bool runs_our_executable(pid_t pid) {
+  std::array<char, 32> link{};
+  std::snprintf(link.data(), link.size(), "/proc/%d/exe", pid);
+  struct stat its {};
+  struct stat ours {};
+  return ::stat(link.data(), &its) == 0 && ::stat("/proc/self/exe", &ours) == 0 &&
+         its.st_dev == ours.st_dev && its.st_ino == ours.st_ino;
+}
+
 }  // namespace
+
+void note_sigterm_for(pid_t target) {
+  if (target <= 0 || !is_wrapper() || is_wrapping_shell()) return;
+  const int error = errno;
+  if (runs_our_executable(target)) replace_dismissed(0, target);
+  errno = error;
+}
 
 pid_t reap(pid_t which, int* status, int options, rusage* usage, Zombie& zombie) {
   if (!is_wrapper() || may_reap_in_handler()) return next_wait4()(which, status, options, usage);
@@ -60,6 +89,7 @@ pid_t reap(pid_t which, int* status, int options, rusage* usage, Zombie& zombie)
 }
 
 void tell_of_command(int wait_status, const Zombie& zombie) {
+  if (zombie.pid != 0 && replace_dismissed(zombie.pid, 0) && wait_status == SIGTERM) return;
   // A shell forks for a subshell or a redirection. Any other process forks its own workers.
   if (!is_wrapper() || !(zombie.has_execed || is_wrapping_shell())) return;
   if (wait_status != 0) {

@@ -22,5 +22,8 @@ struct Zombie {
 pid_t reap(pid_t which, int* status, int options, rusage* usage, Zombie& zombie);
 // Call it for each child that has been reaped, before the report of that.
 void tell_of_command(int wait_status, const Zombie& zombie = {});
+// Call it before SIGTERM is sent. A program may start its own executable as a worker, and end it
+// so, as Python's multiprocessing does. That worker has not failed.
+void note_sigterm_for(pid_t target);
 
 }  // namespace pset::mend

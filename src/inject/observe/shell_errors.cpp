@@ -86,7 +86,8 @@ int status_in(std::string_view complaint) {
       has(": cannot create [") || has(": cannot open [") ||
       (!complaint.ends_with('\n') &&
        (complaint.starts_with("cannot create ") || complaint.starts_with("cannot open ")));
-  return is_of_redirection ? 1 : 0;
+  const bool is_of_csh = complaint.ends_with(": No such file or directory.\n");  // as for `source`
+  return is_of_redirection || is_of_csh ? 1 : 0;
 }
 
 // The command's name comes just before the reason. Other shells' failed exec tells the same.
@@ -128,10 +129,14 @@ PSET_EXPORTED int chdir(const char* folder) noexcept {
   return result;
 }
 
-// Bash does not fork to redirect a function or a group, and complains without our write().
+// Bash does not fork to redirect a function or a group, or to `source` a file, and complains
+// without our write().
 PSET_EXPORTED char* strerror(int error) noexcept {
-  if (is_wrapper && is_in_function(__builtin_return_address(0), "redirection_error"))
+  const void* const caller = __builtin_return_address(0);
+  if (is_wrapper && is_in_function(caller, "redirection_error"))
     tell(Report::Kind::kCommandFailed, W_EXITCODE(1, 0));
+  if (is_wrapper && is_in_function(caller, "file_error"))
+    tell({.kind = Report::Kind::kCommandFailed, .value = W_EXITCODE(1, 0), .name = {"source"}});
   return next_strerror()(error);
 }
 

@@ -134,6 +134,7 @@ PSET_EXPORTED pid_t wait4(pid_t which, int* status, int options, rusage* usage) 
   const pid_t child = reap(which, &found, options, usage, zombie);
   if (child <= 0) return child;
   if (WIFEXITED(found) || WIFSIGNALED(found)) {
+    zombie.pid = child;  // even if it was not examined
     tell_of_command(found, zombie);
     tell(Report::Kind::kReaped, found, child);
     tell_if_missing(found);
@@ -165,6 +166,7 @@ PSET_EXPORTED int waitid(idtype_t type, id_t which, siginfo_t* info, int options
 
 PSET_EXPORTED int kill(pid_t target, int signal) noexcept {
   tell_of_kill(target, signal);
+  if (signal == SIGTERM) note_sigterm_for(target);
   return next_kill()(target, signal);
 }
 

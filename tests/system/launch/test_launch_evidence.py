@@ -38,6 +38,9 @@ def assert_doubted(done, words=""):
 @pytest.mark.parametrize("script, words", [
     ("/bin/true >$UNSET; echo done", ""),
     ("/bin/true 2>/dev/null >no/log; echo done", ""),
+    ("source no/settings && ./model; echo done", "`source`"),
+    ("exec " + PYTHON + "'import subprocess as s; p = s.Popen([\"sleep\", \"600\"]); "
+     "p.terminate(); p.wait()'", "killed by SIGTERM"),
     (PYTHON + "'import no_such_module'; echo done", "exited with status 1"),
     ("exec " + PYTHON + "'import os; os.system(\"no-such-model\")'", "status 127"),
     ("exec " + PYTHON + "'import subprocess; subprocess.call(\"false\")'", "`false`"),
@@ -45,7 +48,8 @@ def assert_doubted(done, words=""):
     ("perl -e 'select(undef, undef, undef, 0.02) while kill 0, shift @{[@ARGV]}; exit 3' $$ &",
      "status 3"),
     ("env -u LD_PRELOAD sh -c 'no-such-model; :'", "LD_PRELOAD")],
-    ids=["ambiguous", "silenced", "script", "system", "subprocess", "pipe", "orphan", "unseen"])
+    ids=["ambiguous", "silenced", "source", "terminated", "script", "system", "subprocess", "pipe",
+         "orphan", "unseen"])
 def test_a_failed_command_is_not_hidden_where_no_program_shows(run, mode, script, words):
     assert_doubted(run(*mode, "--", "bash", "-c", script), words)
 
@@ -54,6 +58,10 @@ def test_a_failed_command_is_not_hidden_where_no_program_shows(run, mode, script
 def test_a_model_that_a_failed_cd_skips_is_missed(run, shell):
     script = "(cd no && ./model)\necho done" if shell == "tcsh" else "cd no && ./model; echo done"
     assert_doubted(run("--mpi", "--", shell, "-c", script), "`cd`")
+
+
+def test_a_model_that_a_failed_source_skips_is_missed_under_tcsh(run):
+    assert_doubted(run("--mpi", "--", "tcsh", "-c", "source no && ./model; echo done"))
 
 
 @as_rank_and_task
@@ -78,13 +86,22 @@ WORKERS = """import multiprocessing, subprocess
 with multiprocessing.get_context("fork").Pool(2) as pool: pool.map(abs, [1, 2])
 try: subprocess.call("no-such-tool")
 except FileNotFoundError: pass"""
+SPAWNED_WORKER = """import multiprocessing, time
+worker = multiprocessing.get_context("spawn").Process(target=time.sleep, args=[600])
+worker.start(), worker.terminate(), worker.join()"""
+POLLED_WORKERS = """import os, signal
+for _ in range(200):
+    worker = os.fork() or signal.pause()
+    os.kill(worker, signal.SIGTERM)
+    while os.waitpid(worker, os.WNOHANG)[0] == 0: pass"""
 
 
 @as_rank_and_task
 @pytest.mark.parametrize("command", [
     "hostname", "sh -c 'echo hi'", "bash -c 'yes | head -1; (yes; exit $?) | head -1'",
-    "sh -c '[ -e none ] || timeout 60 sh -c \"ls; ls\"; cd /; ls'", PYTHON + shlex.quote(WORKERS)],
-    ids=["hostname", "echo", "closed-pipe", "nested", "workers"])
+    "sh -c '[ -e none ] || timeout 60 sh -c \"ls; ls\"; cd /; ls'",
+    *(PYTHON + shlex.quote(code) for code in (WORKERS, SPAWNED_WORKER, POLLED_WORKERS))],
+    ids=["hostname", "echo", "closed-pipe", "nested", "workers", "spawned", "polled"])
 def test_sound_commands_need_no_flag(run, mode, command):
     done = run(*mode, "--", *shlex.split(command))
     assert done.returncode == 0, done.stderr
