@@ -314,6 +314,16 @@ bool Ranks::has_failed_load() const {
   });
 }
 
+bool Ranks::has_program_exited_with(int status) const {
+  const auto has_exited = [&](const ProcessRecord& process) {
+    return process.role >= ProcessRecord::Role::kLinked && process.end &&
+           process.end->exit.value_or(Exit()).status == status;
+  };
+  return std::ranges::any_of(ranks_, [&](const Rank& rank) {
+    return std::ranges::any_of(rank.program.history().processes, has_exited);
+  });
+}
+
 bool Ranks::has_given(int warning) const {
   return std::ranges::any_of(ranks_,
                              [&](const Rank& one) { return one.warnings.has_given(warning); });

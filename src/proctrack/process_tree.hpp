@@ -44,6 +44,8 @@ class Ranks {
   [[nodiscard]] bool has_failed_exec() const { return !last_error_.empty(); }
   // The loader has given up on an MPI program, before any of its code had run.
   [[nodiscard]] bool has_failed_load() const;
+  // Some rank's program has exited with that status, whatever became of its wrapper.
+  [[nodiscard]] bool has_program_exited_with(int status) const;
   // Why this node could not start a rank, through no fault of its command.
   [[nodiscard]] std::optional<std::string> take_trouble() { return std::exchange(trouble_, {}); }
   // A warning is owed to each rank, also to those that have yet to start. SIGSTOP, SIGCONT and

@@ -1,7 +1,5 @@
 #include "launch/membership/shutdown_barrier.hpp"
 
-#include <sysexits.h>
-
 #include <csignal>
 
 #include "launch/membership/async_calls.hpp"
@@ -38,10 +36,6 @@ void JointExit::note_signal(Time now, int signal, const World& world) {
     return;
   }
   join(now, world);
-}
-
-void JointExit::note_exit(const RankExited& exited) {
-  if (exited.status == EX_TEMPFAIL) world_.has_75 = true;
 }
 
 void JointExit::join(Time now, const World& world) {

@@ -25,7 +25,8 @@ class JointExit {
   [[nodiscard]] bool serve(Time now, const World& world, const WorldState& logged);
   // For each signal that asks the launcher to leave. A later SIGINT ends the wait.
   void note_signal(Time now, int signal, const World& world);
-  void note_exit(const RankExited& exited);
+  // A rank of this node, or its program, has exited with 75.
+  void note_75() { world_.has_75 = true; }
   // The world can finish without this node, so a signal here is not passed on.
   void note_dispensable() { world_.may_pass_on = false; }
   void note_ranks_gone();

@@ -2,6 +2,7 @@
 
 #include <sys/signalfd.h>
 #include <sys/wait.h>
+#include <sysexits.h>
 
 #include "base/overloaded.hpp"
 #include "directory/job_status.hpp"
@@ -153,6 +154,8 @@ class Launcher {
     };
     if (quit.orderly) {
       joint_exit_.note_ranks_gone();
+      // A wrapper that has died of the signal gave its rank another status.
+      if (crew_.has_program_exited_with(EX_TEMPFAIL)) joint_exit_.note_75();
       stay_while([&] {
         return !quit.job_over && !supervision_.notice().ended &&
                ((keeper && keeper->unsettled() && supervision_.notice().world.current) ||
@@ -315,8 +318,9 @@ class Launcher {
     bool acted = false;
     for (; !events_.empty() && !quit_; events_.pop_front()) {
       if (const auto* ended = std::get_if<JobEnded>(&events_.front())) ended_with_ = ended->status;
-      if (const auto* exited = std::get_if<RankExited>(&events_.front()))
-        joint_exit_.note_exit(*exited);
+      if (const auto* exited = std::get_if<RankExited>(&events_.front());
+          exited && exited->status == EX_TEMPFAIL)
+        joint_exit_.note_75();
       if (is_failure_of_a_rank(events_.front())) were_ranks_cut_short_ = true;
       if (const auto* signalled = std::get_if<Signalled>(&events_.front());
           signalled && !ended_with_ && asks_to_leave(signalled->signal)) {

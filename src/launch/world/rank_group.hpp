@@ -45,6 +45,10 @@ class Crew {
   void spare_detached();
   // As Ranks::doubt(), of the last world unless that has been replaced.
   [[nodiscard]] std::string_view doubt() const { return last_ranks_ ? last_ranks_->doubt() : ""; }
+  // Of the last ranks that are gone: see Ranks::has_program_exited_with().
+  [[nodiscard]] bool has_program_exited_with(int status) const {
+    return last_ranks_ && last_ranks_->has_program_exited_with(status);
+  }
   // For how long no further rank has started, though it waited only for this node's own work.
   [[nodiscard]] Duration start_delay() const { return present_ ? present_->delay : Duration(); }
   [[nodiscard]] WireUp::Wait wait_for_peers() const {

@@ -214,6 +214,29 @@ def test_an_exit_with_75_ends_a_job_whose_launchers_are_all_signalled(make_clust
     assert nodes.job.pset(1, "wait", "--patience", "0", "--timeout", "10s").returncode == 75
 
 
+def test_a_programs_75_counts_though_the_signal_has_killed_its_wrapper(make_cluster, compile_mpi):
+    model = compile_mpi("mpich", """#include <mpi.h>
+        #include <signal.h>
+        #include <stdio.h>
+        #include <unistd.h>
+        static volatile sig_atomic_t is_asked;
+        static void ask(int number) { is_asked = number; }
+        int main(void) {
+          const pid_t wrapper = getppid();
+          MPI_Init(0, 0);
+          signal(SIGTERM, ask);
+          puts("began");
+          fflush(stdout);
+          while (!is_asked || kill(wrapper, 0) == 0) usleep(10000);
+          MPI_Finalize();
+          return 75;
+        }""")
+    nodes = Nodes(make_cluster(), 2).begin("--node-timeout=10m")
+    nodes.launch_all("--grace=10m", "sh", "-c", f"{model}; echo done").await_words("began", 2)
+    send_away(nodes, 1, 2)
+    assert nodes.job.pset(1, "wait", "--id", nodes.job.id, "--timeout", "10s").returncode == 75
+
+
 def test_an_exit_with_75_at_one_launchers_signal_ends_no_job(make_cluster):
     nodes = Nodes(make_cluster(), 3).begin().launch_all(*ASKING_FOR_A_REQUEUE)
     nodes.await_words("began", 2)
@@ -364,14 +387,16 @@ def test_the_status_shows_no_checkpoint_that_was_given_up(make_cluster):
     nodes.expect(lambda: "checkpoint 3" in " ".join(nodes.pset("status").split()))
 
 
-def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
-    nodes = Nodes(make_cluster(), 2).begin()
+def launch_ranks_that_end_the_job(cluster, last_step_of_rank_1: str) -> Nodes:
+    nodes = Nodes(cluster, 2).begin()
     subprocess.run(["mpicc.mpich", "-xc", "-", "-o", nodes.folder / "model", "-I", ROOT / "include",
-                    "-L", BIN.parent / "lib", f"-Wl,-rpath,{BIN.parent}/lib", "-lpset"],
+                    "-L", BIN.parent / "lib", f"-Wl,-rpath,{BIN.parent}/lib", "-lpset",
+                    f"-DLAST_STEP={last_step_of_rank_1}"],
                    check=True, text=True, input="""#include <mpi.h>
         #include <pset.h>
         #include <signal.h>
         #include <stdio.h>
+        #include <stdlib.h>
         #include <unistd.h>
         int main(void) {
           int rank;
@@ -385,12 +410,23 @@ def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
           MPI_Barrier(MPI_COMM_WORLD);
           puts("ended");
           fflush(stdout);
-          if (rank == 1) sleep(1), raise(SIGKILL);
+          if (rank == 1) sleep(1), LAST_STEP;
           return MPI_Finalize();
         }""")
     nodes.launch_all("--grace=1s", "./model")
     nodes.await_words("ended", 2)
+    return nodes
+
+
+def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
+    nodes = launch_ranks_that_end_the_job(make_cluster(), "raise(SIGKILL)")
     assert nodes.status_of(1) == 128 + signal.SIGKILL
+
+
+@pytest.mark.xfail(reason="after the end, an exit with 0 is no failure",
+                   raises=subprocess.TimeoutExpired)
+def test_an_early_exit_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
+    launch_ranks_that_end_the_job(make_cluster(), "exit(0)").launchers[1].wait(10)
 
 
 def test_a_rank_has_its_files_until_it_dies_with_its_launcher(make_cluster, tmp_path, preload):
