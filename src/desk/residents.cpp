@@ -211,12 +211,15 @@ Duration Residents::longest_step() const {
 bool Residents::advance_watch(Time now) {
   const Time last = std::exchange(last_flush_, now);
   const bool held = node_.directory().held();
-  if (held || !node_.in_touch(now)) excused_at_ = watch_;
+  // An outage ends the lease, and so stops launched ranks, well before the node is out of touch.
+  const bool is_cut_off =
+      !node_.in_touch(now) || (node_.lease().until <= now && !node_.status(now).coordinator);
+  if (held || is_cut_off) excused_at_ = watch_;
   if (last > now || held) return false;
   if (deserted_for_) {
     *deserted_for_ += std::min(now - last, node_.settings().process_timeout / kLooksForAReturn);
   }
-  if (live_.empty() || !node_.in_touch(now)) return false;
+  if (live_.empty() || is_cut_off) return false;
   watch_ += std::min(now - last, longest_step());
   return true;
 }

@@ -1,4 +1,5 @@
 // When a node has its lease, and how long the others wait for it. LeaseCheck is on throughout.
+#include "base/arp.hpp"
 #include "node/lease_lengths.hpp"
 #include "stage.hpp"
 
@@ -214,6 +215,31 @@ TEST_P(Leases, ASurrenderEndsTheWaitOnlyForItsOwnNodeAndEntries) {
   EXPECT_GT(wait_after(launcher, {Index(), before}), 1s);
   EXPECT_GT(wait_after(launcher, {through, through.next()}), 1s);
   EXPECT_EQ(wait_after(launcher, {before, through}), 0s);
+}
+
+// The ranks are stopped for as long as their nodes have no lease, as by a launcher.
+TEST(LeaseInAnOutage, RanksThatItsEndHasStoppedAreNotTakenForFrozen) {
+  Stage stage({.nodes = 5, .settings = {.process_timeout = 1s, .arp_wait = kArpRetry}},
+              ocean_of(5));
+  const std::vector<Process*> ranks = stage.attach_ranks(5);
+  stage.run_for(3s);
+  const auto run_under_leases = [&](Duration span) {
+    for (Duration passed{}; passed < span; passed += 5ms) {
+      stage.run_for(5ms);
+      for (Machine machine = 0; machine < ranks.size(); ++machine) {
+        const Daemon& daemon = stage.daemon(machine);
+        Program& program = ranks[machine]->program();
+        const bool has_lease = daemon.now() < daemon.node().lease().until;
+        if (has_lease && !program.awake()) program.resume();
+        if (!has_lease && program.awake()) program.pause();
+      }
+    }
+  };
+  for (const Machine machine : stage.cluster.all_but({})) stage.cluster.isolate({machine});
+  run_under_leases(6s);
+  stage.cluster.mend_all();
+  run_under_leases(5s);
+  EXPECT_EQ(stage.version("ocean"), 1U);
 }
 
 }  // namespace
