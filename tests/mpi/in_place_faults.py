@@ -1,6 +1,7 @@
 """The faults of in-place-trials. Each strikes an InPlaceJob that has a spare node, and returns the
 nodes whose ranks may be replaced for it, and how many of them at most."""
 
+import json
 import os
 import signal
 import time
@@ -82,11 +83,15 @@ def cut(job, dice):
     node = dice.choice(job.holders).node
     old_ranks = node.ranks().values()
     other = next(one for one in job.nodes if one.alive and one is not node)
-    processes = job.ask("status", node=other)["processes"]
+
+    def count_processes():  # pset status fails during a slow election, but still tells
+        return json.loads(job.pset("status", "--json", node=other).stdout)["processes"]
+
+    processes = count_processes()
     node.cut()
     await_states(old_ranks, "TZ", "the old ranks stop")
     # They stop before the verdict, and would go on if the node came back in time.
-    eventually(lambda: job.ask("status", node=other)["processes"] < processes, "the verdict")
+    eventually(lambda: count_processes() < processes, "the verdict")
     time.sleep(dice.uniform(0, 1.5))
     node.heal()
     await_states(old_ranks, "Z", "the old ranks go")

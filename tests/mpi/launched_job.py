@@ -2,11 +2,14 @@
 process ids. So MPI uses TCP between them, and a node can go silent. Use it only within UNSHARE."""
 
 import contextlib
+import fcntl
 import itertools
 import json
 import os
 import shlex
 import signal
+import socket
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -42,6 +45,14 @@ _numbers = itertools.count()
 
 def ip(*arguments):
     subprocess.run(["ip", *map(str, arguments)], check=True, env=SETTINGS)
+
+
+def set_link(name, is_up):
+    """Starts no process, which on a busy machine can take longer than a whole flap."""
+    get_flags, set_flags, ifreq = 0x8913, 0x8914, struct.Struct("16sH22x")
+    with socket.socket(type=socket.SOCK_DGRAM) as handle:
+        _, flags = ifreq.unpack(fcntl.ioctl(handle, get_flags, ifreq.pack(name.encode(), 0)))
+        fcntl.ioctl(handle, set_flags, ifreq.pack(name.encode(), flags & ~1 | is_up))
 
 
 def eventually(condition, what, patience_s=PATIENCE_S):
@@ -144,11 +155,11 @@ class Node:
         ip("link", "set", self._cable, "type", "bridge_slave", "isolated", "on")
 
     def lose_carrier(self, seconds):
-        """Returns for how long it may really have been lost, since `ip` can be slow."""
+        """Returns for how long it may really have been lost, since the kernel can be slow."""
         began = time.monotonic()
-        ip("link", "set", self._cable, "down")
+        set_link(self._cable, is_up=False)
         time.sleep(seconds)
-        ip("link", "set", self._cable, "up")
+        set_link(self._cable, is_up=True)
         return time.monotonic() - began
 
     def power_off(self):
