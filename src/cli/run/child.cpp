@@ -91,7 +91,7 @@ std::vector<Exit> Children::reap() {
       if (keep_leftovers_.erase(pid) == 0) kill(-pid, SIGKILL);
       exits.push_back(exit);
     } else {
-      orphans_.push_back(exit);
+      orphans_.push_back({exit, getsid(pid)});
     }
     waitpid(pid, nullptr, 0);
   }

@@ -27,6 +27,12 @@ struct Launch {
 
 using launch::Exit;
 
+// A process that we had only adopted, and the session in which it ended.
+struct Orphan {
+  Exit exit;
+  pid_t session = 0;
+};
+
 // One that is installed in the same folder as this program.
 [[nodiscard]] std::filesystem::path program_beside_us(const std::string& name);
 
@@ -48,7 +54,7 @@ class Children {
   // Those that have exited since the last call.
   [[nodiscard]] std::vector<Exit> reap();
   // Those that reap() has found since the last call, and that we had only adopted.
-  [[nodiscard]] std::vector<Exit> take_orphans() { return std::exchange(orphans_, {}); }
+  [[nodiscard]] std::vector<Orphan> take_orphans() { return std::exchange(orphans_, {}); }
   [[nodiscard]] bool empty() const { return running_.empty(); }
   // Its process group, unless it has been reaped.
   void signal(pid_t child, int signal) const;
@@ -71,7 +77,7 @@ class Children {
   Descriptor signals_;
   std::set<pid_t> running_;
   std::set<pid_t> keep_leftovers_;
-  std::vector<Exit> orphans_;
+  std::vector<Orphan> orphans_;
   std::multimap<pid_t, launch::GroupTie> ties_;
   size_t ties_kept_ = 0;  // when the empty groups' were last dropped
 };

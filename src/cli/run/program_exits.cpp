@@ -5,7 +5,6 @@
 
 #include "base/pidfd.hpp"
 #include "cli/failure.hpp"
-#include "cli/run/child.hpp"
 #include "launch/environment/mpi_settings.hpp"
 #include "os/procfs.hpp"
 
@@ -46,12 +45,14 @@ void ProgramExits::prepare(size_t task, launch::Variables& variables) const {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
 
-bool ProgramExits::collect(const std::vector<launch::Exit>& orphans) {
+bool ProgramExits::collect(const std::vector<Orphan>& orphans) {
   const auto reports = reports_.take();
   for (const auto& [sender, report, pidfd] : reports) hear(sender, report);
-  for (const launch::Exit& exit : orphans) {
+  for (const auto& [exit, session] : orphans) {
     Process& orphan = processes_[exit.pid];
     orphan.reaped = exit;
+    // A subshell or a static command has not told of its start.
+    if (sessions_.contains(session)) orphan.task = sessions_.at(session);
     if (orphan.task) commands_[*orphan.task].note_orphans_exit(exit);
   }
   settle_candidates();

@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "cli/run/child.hpp"
 #include "local/supervision.hpp"
 #include "os/spawn.hpp"
 #include "wrapper/command_evidence.hpp"
@@ -23,11 +24,13 @@ class ProgramExits {
 
   // Call it for each task before it starts.
   void prepare(size_t task, launch::Variables& variables) const;
+  // Call it once the task has started, with the id of its first process.
+  void note_session(size_t task, pid_t session) { sessions_[session] = task; }
   // Readable when a wrapper has reaped something.
   [[nodiscard]] int descriptor() const { return reports_.descriptor(); }
 
   // Takes in those exits, and the ones that wrappers have told of. False if there are none.
-  bool collect(const std::vector<launch::Exit>& orphans);
+  bool collect(const std::vector<Orphan>& orphans);
   // Finds the rank's programs among them.
   void match(const supervision::Rank& rank);
   [[nodiscard]] std::optional<launch::Exit> of(const supervision::Program& program) const;
@@ -111,6 +114,7 @@ class ProgramExits {
   Descriptor library_;
   std::map<pid_t, Process> processes_;
   std::map<ProcessId, Match> matches_;
+  std::map<pid_t, size_t> sessions_;         // with their tasks
   std::map<pid_t, size_t> candidates_;       // have libpset, and no known exit; with their tasks
   std::map<size_t, launch::Exit> failures_;  // of those, by task
   std::map<size_t, int64_t> loads_;          // of libpset, by task

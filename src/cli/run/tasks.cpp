@@ -83,6 +83,7 @@ pid_t Tasks::start(size_t number, Launch launch, const std::filesystem::path& pi
   sweeper_->add(pid);
   children_.tie(pid);
   task.link.set_session(task.place, pid);
+  exits_.note_session(number, pid);
   exits_.collect({});  // earlier tasks' processes can't start while the socket is full
   return pid;
 }

@@ -47,9 +47,10 @@ def assert_doubted(done, words=""):
     ("perl -e 'kill 9, $$' | cat", "`perl` was killed by SIGKILL"),
     ("perl -e 'select(undef, undef, undef, 0.02) while kill 0, shift @{[@ARGV]}; exit 3' $$ &",
      "status 3"),
+    ("(while kill -0 $$; do sleep 0.02; done; exit 3) &", "status 3"),
     ("env -u LD_PRELOAD sh -c 'no-such-model; :'", "LD_PRELOAD")],
     ids=["ambiguous", "silenced", "source", "terminated", "script", "system", "subprocess", "pipe",
-         "orphan", "unseen"])
+         "orphan", "orphaned-subshell", "unseen"])
 def test_a_failed_command_is_not_hidden_where_no_program_shows(run, mode, script, words):
     assert_doubted(run(*mode, "--", "bash", "-c", script), words)
 
@@ -80,6 +81,13 @@ def test_a_trusted_wrapper_judges_its_own_commands(run, mode):
 @as_rank_and_task
 def test_a_leftover_that_the_user_gives_up_has_not_failed(run, mode):
     assert run(*mode, "--linger=0", "--", "sh", "-c", "sleep 600 &").returncode == 0
+
+
+@pytest.mark.parametrize("mode, status", [(["--mpi"], 74), ([], 0)], ids=["rank", "task"])
+def test_only_a_rank_answers_for_a_command_that_detaches(run, mode, status):
+    script = """setsid -f sh -c 'touch detached; exit 3'
+        until [ -e detached ]; do sleep 0.02; done"""
+    assert run(*mode, "--", "sh", "-c", script).returncode == status
 
 
 WORKERS = """import multiprocessing, subprocess
