@@ -223,11 +223,12 @@ def test_an_mpi_world_goes_on_after_most_daemons_have_stalled(start_world):
     check_it_goes_on(world, ranks)
 
 
-def test_a_launcher_that_stalls_just_before_its_lease_ends_gains_no_time(start_world):
+@pytest.mark.parametrize("after_s", [0.3, 1.25], ids=["short-lease", "longest-lease"])
+def test_a_launcher_that_stalls_just_before_its_lease_ends_gains_no_time(start_world, after_s):
     world, pids = start_ticking(start_world)
     os.kill(pids["daemon"], signal.SIGSTOP)
     declare_dead(world)
-    time.sleep(1.25)
+    time.sleep(after_s)
     os.kill(pids["launcher"], signal.SIGSTOP)
     check_worlds_are_apart(world)
 
