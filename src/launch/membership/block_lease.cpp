@@ -27,7 +27,8 @@ Lease BlockLease::follow(Time now, pset_process& observer, const LeaseReading& r
   // Changes may be ahead of this reading, but not of the next.
   owes_surrender_ = std::exchange(is_ousting_new_, false) || owes_surrender_;
   if (!since_ && machine_.node()) since_ = observer.link->read_lease().index;
-  return {machine_.is_ousted() ? Time() : until_};
+  return {.until = machine_.is_ousted() ? Time() : until_,
+          .has_unfenced = reading.lease.has_unfenced};
 }
 
 void BlockLease::finish(pset_process& observer) {

@@ -303,10 +303,17 @@ class Launcher {
     if (!world.in_place) watchdog_.emplace(plan_, world, signs_, crew_, output_, current_time());
   }
 
+  // Ranks of the MPI library start all the same, and wait for the fence in their rebuild.
+  void hold_back_new_ranks(Lease& lease) {
+    awaits_fence_ = fence_command_.holds_up_ranks(lease);
+    if (!gate_.is_open() || (awaits_fence_ && !plan_.in_place)) lease.clear_at = kNever;
+  }
+
   void serve_watchdog() {
     if (!watchdog_) return;
     const Keeper* keeper = crew_.keeper();
     const bool held_up = machine_.holds_up_ranks() || crew_.start_delay() != Duration() ||
+                         (awaits_fence_ && plan_.in_place) ||
                          (keeper && keeper->is_restoring() && supervision_.notice().world.current);
     // Its age is counted from now, and the log had it before any version that it led to.
     for (const RankFailed& end : watchdog_->serve(current_time(), supervision_, held_up))
@@ -332,9 +339,7 @@ class Launcher {
           met && met->world.restarts == handed.restarts)
         met->crashes = handed.crashes;
       // Here, since a Met that is ahead of it in the queue shuts the gate.
-      if (auto* tick = std::get_if<Tick>(&events_.front());
-          tick && (!gate_.is_open() || fence_command_.holds_up_ranks(tick->lease)))
-        tick->lease.clear_at = kNever;
+      if (auto* tick = std::get_if<Tick>(&events_.front())) hold_back_new_ranks(tick->lease);
       if (auto* gone = std::get_if<RanksGone>(&events_.front())) {
         gone->lacked_port = was_port_taken_ || has_root_port_a_listener(machine_.world());
         joint_exit_.note_ranks_gone();
@@ -454,6 +459,7 @@ class Launcher {
   FenceCommand fence_command_;
   World rebuilt_;  // in place, the last that our ranks have met on
   std::optional<Watchdog> watchdog_;
+  bool awaits_fence_ = false;  // by the last Tick
   PeerWatch peers_;
   JointExit joint_exit_;
   EarlyFinish early_finish_{plan_, machine_.world(), supervision_};

@@ -184,6 +184,19 @@ def test_a_rebuild_waits_until_a_lost_host_is_fenced(start):
     job.await_lines(r"holds \d+ in coupled@(?!1 )", len(FIRST_RANKS))
 
 
+def test_a_wait_for_the_fence_is_no_hang(start):
+    job = start(*LIMIT, "--fence-command", "echo asked; until [ -e go ]; do sleep 0.05; done")
+    holders(job, 1)
+    job.await_spares()
+    os.kill(int((job.folder / "state/node2/pid").read_text()), signal.SIGKILL)
+    job.launchers[2].kill()
+    job.await_lines("^asked")
+    time.sleep(7)  # over twice the progress limit
+    assert not job.find("hung")
+    (job.folder / "go").touch()
+    job.await_lines(r"holds \d+ in coupled@(?!1 )", len(FIRST_RANKS))
+
+
 def test_an_unhealthy_node_stays_if_there_is_no_spare(start):
     job = start(*BAD_NODE_1, ranks=6)
     job.await_lines("this node stays")
