@@ -179,6 +179,9 @@ void Client::retry(OpenCall& open, const Submission::Action& action) {
 }
 
 void Client::follow_up(Time now, OpenCall& open) {
+  // This comes before every look for an answer, since one entry can name the set and end the call.
+  if (auto* any = std::get_if<RebuildCall>(&open.call); any && any->prefix && !open.immediate)
+    choose_set(open, *any);
   if (open.attachment->state == State::kClosed || !needs_own_request(session_, open)) return;
   const SubmissionPointer settled = open.submission;
   const bool undercut = std::holds_alternative<CommitCall>(open.call) && settled->has_succeeded();
@@ -201,8 +204,6 @@ void Client::follow_up(Time now, OpenCall& open) {
 
 void Client::advance(Time now, OpenCall& open) {
   follow_up(now, open);
-  if (auto* any = std::get_if<RebuildCall>(&open.call); any && any->prefix && !open.immediate)
-    choose_set(open, *any);
   if (open.immediate) return;
   if (session_.forewarning.alarm() && needs_foretold(open)) hurry();
   if (const auto* lookup = std::get_if<LookupCall>(&open.call)) {

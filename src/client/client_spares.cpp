@@ -70,7 +70,8 @@ void Client::choose_set(OpenCall& open, RebuildCall& call) {
   call.name = std::move(name);
   call.newer_than = {};
   if (!call.name.empty()) begin_meeting(open, call.name);
-  stirred_ = stirred_ || open.immediate.has_value();
+  // The call may have its answer already, as when a standing offer has let the meeting hold.
+  stirred_ = true;
 }
 
 }  // namespace pset

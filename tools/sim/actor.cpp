@@ -60,8 +60,9 @@ void Actor::join() {
     if (answer.status != PSET_OK) return timeline_.after(kRetryPause, [this] { join(); });
     if (manner_.offering) call(OfferCall{kCoupled}, kForever);
     if (manner_.watchful && !std::exchange(watching_, true)) watch();
-    if (manner_.pooled) return attend(RebuildCall{.prefix = "co"});
-    rebuild(Version());
+    if (!manner_.pooled) return rebuild(Version());
+    stopped_ |= std::exchange(must_rebuild_, false);
+    attend(RebuildCall{.prefix = "co"});
   });
 }
 

@@ -35,6 +35,15 @@ TEST_F(PooledSpares, TheNextCallCollectsTheMeetingOfOneThatTimedOut) {
   EXPECT_EQ(met.meeting, 1);
 }
 
+TEST_F(PooledSpares, ItCollectsAMeetingThatItsOfferHasLetHoldAtOnce) {
+  for (const uint32_t rank : {uint32_t{4}, uint32_t{kSpare}})
+    stage_.call(*ranks_[rank], OfferCall{"m2"});
+  const Pending spare = wait_for_any();
+  stage_.run_for(1s);
+  crash_in(2);
+  EXPECT_TRUE(answered_at_once(spare));
+}
+
 TEST_F(PooledSpares, ASetThatHasMetComesBeforeALargerOneThatHasNot) {
   std::vector<uint32_t> all;
   for (uint32_t rank = 0; rank < kSpare; ++rank) all.push_back(ranks_[rank]->id().value);
