@@ -37,6 +37,7 @@ The seeded test found a loss that the study's model could not show. A rejection 
 checkpoints, and the world started from the beginning. A resume now also takes what the log lists.
 
 A file that a rank moved from `last` to `next` counted as a hard link while a flush held its older part. The seal now asks whether the file has left `last`, and no longer counts its names.
+So a further link that the program itself makes to such a file is no longer refused. A write through it is caught only later, by the checksum.
 
 ## Left out
 

@@ -124,7 +124,11 @@ TEST_F(Folders, StayWholeIfALinkedFileIsMovedIntoTheNextSeal) {
   fs::rename(to_ / "deep", next);
   EXPECT_EQ(checksum_of(from_), sealed);
   EXPECT_EQ(must(list_finished(next, large_.size(), from_)).bytes(), large_.size());
+  // A flush has further names for such a file, but the program's own link from `last` is refused.
   fs::create_hard_link(next / "a b", to_ / "again");
+  EXPECT_TRUE(list_finished(next, large_.size(), from_));
+  fs::create_directory(scratch_.path() / "last");
+  fs::create_hard_link(next / "a b", scratch_.path() / "last" / "a b");
   EXPECT_ERROR(list_finished(next, large_.size(), from_), "is a hard link");
 }
 
