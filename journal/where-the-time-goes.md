@@ -34,3 +34,21 @@ The first 4 ms, in which the death travels up and no node has heard of it, expla
 
 **What follows.** The machines are busy, and the tail is short, so each must be given less to do. For a set of all nodes that means a cheaper path in the client and the daemon.
 For a smaller set it means not waking the other nodes at all.
+
+## After the work on audiences and the client's path (f04cd7ee)
+
+The same command, in turn with 0.6.0, three times. The host was busy in one run of 0.6.0, whose last node took 158 ms; its other two took 66 and 70.
+
+| Phase, in ms since the kill | First node | Half | 90% | Last | Tail |
+| --- | --- | --- | --- | --- | --- |
+| A node has heard of the change | 3.8 to 4.3 | 17.6 to 19.3 | 27.0 to 29.7 | 31.3 to 35.2 | 4 to 6 |
+| A node has rebuilt | 46.4 to 51.2 | 56.6 to 61.6 | 63.0 to 68.8 | 66.9 to 72.6 | 3 to 4 |
+
+The cores' shares are as before: 29 to 30% in the daemons, 18% in the processes, 12 to 13% sending, 1% receiving, 1% on the disk, 24% in the rest of the kernel, and 12 to 15% idle.
+One node was last twice in one run, and no other.
+
+**A set of all nodes gained nothing.** The client's path has 10% fewer instructions, and its share of the cores did not move, so instructions are not what it spends.
+That fits [the earlier finding](distance-to-the-floor.md) that a wake-up is mostly cache and page-table misses. With the kernel at 38% of the cores, twice the limit would need the daemons'
+and the processes' own time to fall by about 70%. That is what stands in the way, and it would take flat tables in place of chains of pointers.
+
+A set of a hundredth of the job did gain: from 47 to 55 ms to 20 or 21, with a third of the messages. Its changes were timed only together.

@@ -330,6 +330,7 @@ def test_nothing_outlives_the_drill(drill, stop):
     assert list(drill.disks.iterdir()) == []
 
 
+@pytest.mark.alone
 def test_random_scenarios_pass(tmp_path):
     campaign = [ROOT / "tools/drill/campaign", "1-2", "--drill", DRILL, "--out", tmp_path]
     done = subprocess.run(campaign, capture_output=True, text=True, timeout=300)

@@ -5,8 +5,8 @@
 
 #include "base/fresh_name.hpp"
 #include "cli/commands.hpp"
-#include "wire/key.hpp"
 #include "cli/commands/site_files.hpp"
+#include "wire/key.hpp"
 #include "wire/resolver.hpp"
 
 namespace pset::cli {

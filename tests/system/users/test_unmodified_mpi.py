@@ -7,6 +7,7 @@ import pytest
 from harness import ROOT
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("compiler, faults", [
     ("mpif90.mpich", ["kill", "rack", "init", "drain", "flap"]),
     ("mpif90.openmpi", ["freeze", "silent", "coordinator", "dry", "cut"]),
