@@ -1,4 +1,5 @@
 // The C API's calls that can wait, each in its blocking and its start-and-poll form.
+#include "client/api_keep.hpp"
 #include "client/exit_report.hpp"
 #include "client/handles.hpp"
 #include "client/keeper.hpp"
@@ -17,6 +18,11 @@ Result<Call> end_call(int status, const char* reason) {
                 kMaxReasonBytes);
   }
   return EndCall{{status, std::string(text), true}};
+}
+
+Result<Call> leave_call(int64_t timeout_ms) {
+  settle_last_seal(timeout_ms);
+  return LeaveCall{};
 }
 
 Result<Call> lookup_call(const char* name, uint64_t version, bool history) {
@@ -192,10 +198,10 @@ pset_status pset_rejoin_start(pset_process* process, int64_t timeout_ms, pset_re
 }
 
 pset_status pset_leave(pset_process* process, int64_t timeout_ms) {
-  return run(process, timeout_ms, nullptr, [] { return LeaveCall{}; });
+  return run(process, timeout_ms, nullptr, [&] { return leave_call(timeout_ms); });
 }
 pset_status pset_leave_start(pset_process* process, int64_t timeout_ms, pset_request** request) {
-  return start(process, timeout_ms, request, [] { return LeaveCall{}; });
+  return start(process, timeout_ms, request, [&] { return leave_call(timeout_ms); });
 }
 
 pset_status pset_end(pset_process* process, int status, const char* reason, int64_t timeout_ms) {

@@ -1,4 +1,7 @@
 // A rank's calls to its launcher, about checkpoints.
+#include "client/api_keep.hpp"
+
+#include <atomic>
 #include <cstdlib>
 
 #include "client/handles.hpp"
@@ -9,6 +12,8 @@
 using namespace pset;
 
 namespace {
+
+std::atomic<bool> has_sealed = false;
 
 // Gives the number that a wait has reached.
 Result<int64_t> ask_launcher(seal::Request request) {
@@ -40,7 +45,13 @@ Result<int64_t> ask_launcher(seal::Request request) {
 
 }  // namespace
 
+void pset::settle_last_seal(int64_t timeout_ms) {
+  if (has_sealed)
+    std::ignore = ask_launcher({.verb = seal::Verb::kLeave, .timeout_ms = timeout_ms});
+}
+
 pset_status pset_keep(int64_t number) {
+  has_sealed = true;
   return guarded([&] { return ask_launcher({.number = number}).map([](int64_t /*none*/) {}); });
 }
 

@@ -290,6 +290,7 @@ void Runner::serve_rank(Descriptor socket) {
   const uint32_t rank = request->rank;
   if (!cast_.at_start.contains(rank))
     return answer(socket, fail(PSET_NOT_FOUND, "rank {} does not run on this node", rank));
+  if (request->verb == seal::Verb::kLeave) return hold_leaver(*request);
   if (request->verb != seal::Verb::kSeal) return serve_question(socket, *request);
   fs::path lender;
   step([&] { lender = restored_ ? store_.path_of({*restored_, rank}) : ""; });
@@ -305,6 +306,7 @@ void Runner::serve_rank(Descriptor socket) {
     const Result<> asked = machine_.seal(rank, request->number);
     if (!asked) return answer(caller.socket, asked);
     callers_[rank] = std::move(caller);
+    last_seal_ = std::max(last_seal_, std::optional(CheckpointId{set_.version, request->number}));
   });
 }
 

@@ -49,6 +49,7 @@ class Runner {
   [[nodiscard]] bool awaits_commit(uint32_t rank);
   [[nodiscard]] bool is_settling();
   [[nodiscard]] std::vector<std::string> farewell();
+  [[nodiscard]] std::optional<int64_t> uncommitted(const SetName& world);
 
  private:
   // A rank that waits in pset_keep().
@@ -95,6 +96,7 @@ class Runner {
   [[nodiscard]] Result<> make_homes(std::optional<CheckpointId> last) const;
   void watch_homes() const;
   void watch_neighbour(Address peer);
+  void hold_leaver(const seal::Request& request);
   [[nodiscard]] Result<Link> call(Address peer, const Request& request) const;
   [[nodiscard]] Result<Checksum> get(const Fetch& fetch);
   [[nodiscard]] Result<Checksum> put(const Copy& copy, std::optional<Checksum> known);
@@ -141,6 +143,7 @@ class Runner {
   std::map<std::filesystem::path, std::shared_future<void>> moves_;  // until it is discarded
   std::map<CheckpointId, Index> sealed_at_;  // by rank 0, until it is recorded
   std::optional<CheckpointId> last_commit_;  // or what was restored from memory
+  std::optional<CheckpointId> last_seal_;    // by any rank of this node, even if it was skipped
   std::condition_variable committed_;
   bool told_of_roles_ = false;
   bool watches_neighbours_ = false;

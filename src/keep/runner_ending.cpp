@@ -1,5 +1,6 @@
 // What a Runner does for the last seal of its world, which no later seal waits for.
 #include "keep/runner.hpp"
+#include "wire/stream.hpp"
 
 namespace pset::keep {
 
@@ -34,6 +35,35 @@ void Runner::watch_neighbour(Address peer) {
     has_neighbour_left_ = true;
     return;
   }
+}
+
+// The rank goes on when its socket closes.
+void Runner::hold_leaver(const seal::Request& request) {
+  using std::chrono::milliseconds;
+  if (settings_.leave_limit == Duration()) return;
+  auto limit = std::chrono::ceil<milliseconds>(settings_.leave_limit);
+  if (request.timeout_ms >= 0) limit = std::min(limit, milliseconds(request.timeout_ms));
+  const Time deadline = current_time() + limit;
+  std::unique_lock lock(mutex_);
+  while (const std::optional<int64_t> number = machine_.unsettled(request.rank)) {
+    if (stopped_) return;
+    if (current_time() >= deadline) {
+      return on(Say{fmt::format("rank {} leaves before checkpoint {} is committed, and gives it up",
+                                request.rank, *number)});
+    }
+    committed_.wait_for(lock, milliseconds(100));
+  }
+}
+
+std::optional<int64_t> Runner::uncommitted(const SetName& world) {
+  std::unique_lock lock(mutex_);
+  const std::optional<CheckpointId> sealed = last_seal_;
+  lock.unlock();
+  if (world != set_ || !sealed || store_.committed() >= *sealed) return std::nullopt;
+  // The log hears of a commit before most nodes do.
+  const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
+  if (status && status->in_memory && status->in_memory->id >= *sealed) return std::nullopt;
+  return sealed->number;
 }
 
 std::vector<std::string> Runner::farewell() {

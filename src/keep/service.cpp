@@ -132,6 +132,10 @@ std::vector<std::string> Service::farewell() {
   return runners_.empty() ? std::vector<std::string>() : runners_.back()->farewell();
 }
 
+std::optional<int64_t> Service::uncommitted(const SetName& world) {
+  return runners_.empty() ? std::nullopt : runners_.back()->uncommitted(world);
+}
+
 bool Service::holds_last_copy() {
   if (server_) server_->note_leaving();
   if (runners_.empty() && store_->holdings().empty()) return false;

@@ -84,6 +84,8 @@ class Service {
   [[nodiscard]] bool is_settling();
   // Lines for the user on what goes with the job. Only rank 0's launcher has any.
   [[nodiscard]] std::vector<std::string> farewell();
+  // The number of this node's last seal in that world, unless the seal is committed.
+  [[nodiscard]] std::optional<int64_t> uncommitted(const SetName& world);
   // For a launcher that is leaving: as Handover::is_awaited().
   [[nodiscard]] bool holds_last_copy();
 

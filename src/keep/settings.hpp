@@ -18,6 +18,9 @@ struct Settings {
   std::filesystem::path dir;  // the daemon's
   Identity identity;          // the daemon's too, until the Service puts in its own address
   std::string rack;
+  // How long a rank's pset_leave waits for the commit of its last seal. Only the MPI library's
+  // ranks wait, since their leave ends their world.
+  Duration leave_limit{};
   DiskTier* disk = nullptr;  // the Service puts it in, with --flush
 };
 

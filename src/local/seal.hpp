@@ -12,7 +12,7 @@ namespace pset::seal {
 
 constexpr const char* kSocketName = "seal.sock";
 
-enum class Verb : uint8_t { kSeal, kAwaitMemory, kAwaitDisk, kReject };
+enum class Verb : uint8_t { kSeal, kAwaitMemory, kAwaitDisk, kReject, kLeave };
 
 struct Request {
   uint32_t rank = 0;

@@ -5,7 +5,8 @@
  *   kept BYTES STEP_MS
  *
  * With -DIN_PLACE it uses the MPI library, and each rebuild begins a world. If there is a file
- * named `reopen` at the stop, it plays one more world with a new handle. */
+ * named `reopen` at the stop, it plays one more world with a new handle. If there is one named
+ * `leave`, it stops after its next seal, and finishes with pset_leave. */
 #include <inttypes.h>
 #include <mpi.h>
 #include <pset.h>
@@ -102,6 +103,7 @@ static void run_world(uint64_t version, uint64_t kept, unsigned step_ms) {
     } else {
       printf("kept: rank %d cannot write %" PRIu64 "\n", rank, head[STEP]);
     }
+    if (greatest(access("leave", F_OK) == 0)) break;
   }
 }
 
@@ -139,8 +141,12 @@ static int run(unsigned step_ms) {
       require(open_handle() == PSET_OK, "no second handle");
       continue;
     }
-    if (pset_meet(me, met.set, PSET_NO_VALUE, PSET_FOREVER, NULL) == PSET_OK)
-      pset_end(me, 0, "it was told to stop", PSET_FOREVER);
+    if (pset_meet(me, met.set, PSET_NO_VALUE, PSET_FOREVER, NULL) != PSET_OK) continue;
+    if (access("leave", F_OK) == 0) {
+      printf("kept: rank %d leaves\n", rank);
+      return pset_leave(me, PSET_FOREVER) != PSET_OK;
+    }
+    pset_end(me, 0, "it was told to stop", PSET_FOREVER);
   }
 }
 #else

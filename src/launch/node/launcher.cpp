@@ -176,6 +176,7 @@ class Launcher {
     stay_while([&] { return keeper->owes_flush(supervision_); }, false);
     std::ignore = keeper->serve(current_time());
     if (quit.job_over) keeper->say_farewell();
+    keeper->report_lost_seal(supervision_);
     stake_on_flush(Stake::kNone);
   }
 

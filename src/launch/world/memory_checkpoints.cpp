@@ -1,6 +1,7 @@
 #include "launch/world/memory_checkpoints.hpp"
 
 #include <sys/stat.h>
+#include "wire/stream.hpp"
 
 namespace pset::launch {
 namespace {
@@ -25,6 +26,12 @@ keep::Cast cast_of(const World& world) {
   return cast;
 }
 
+keep::Settings settings_of(const Plan& plan) {
+  keep::Settings settings = plan.keep.value_or(keep::Settings());
+  if (plan.in_place) settings.leave_limit = plan.policy.grace;
+  return settings;
+}
+
 }  // namespace
 
 Keeper::Keeper(const Plan& plan, std::filesystem::path root, Output& output,
@@ -33,7 +40,7 @@ Keeper::Keeper(const Plan& plan, std::filesystem::path root, Output& output,
       root_(std::move(root)),
       output_(output),
       events_(events),
-      service_(*plan.keep, root_, plan.slots),
+      service_(settings_of(plan), root_, plan.slots),
       terms_(
           flush::checksum_of(plan.flush ? plan.flush->options.folder : "").substr(0, kTermsBytes)) {
   if (plan.flush) flush_ = &service_.add_disk<flush::Service>(*plan.flush);
@@ -98,6 +105,19 @@ bool Keeper::owes_flush(const SupervisorLink& link) {
 
 void Keeper::say_farewell() {
   for (const std::string& line : service_.farewell()) output_.say(line);
+}
+
+void Keeper::report_lost_seal(SupervisorLink& link) {
+  if (!flush_) return;
+  link.serve(current_time());
+  // An operator's end may come at any moment, so also when only some ranks have sealed.
+  const std::optional<End>& ended = link.notice().ended;
+  if (!ended || ended->status != 0 || !ended->by_program) return;
+  if (const std::optional<int64_t> number = service_.uncommitted(link.notice().world.set)) {
+    link.note_loss({kResultsLost, fmt::format("the last checkpoint, {}, was not committed, so it "
+                                              "has not reached the disk",
+                                              *number)});
+  }
 }
 
 void Keeper::serve_fence() {

@@ -45,6 +45,8 @@ class Keeper {
 
   // Says which checkpoint goes with the job.
   void say_farewell();
+  // With --flush, a program that has finished gets no 0 unless its last seal was committed.
+  void report_lost_seal(SupervisorLink& link);
 
  private:
   void serve_fence();

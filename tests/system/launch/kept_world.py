@@ -8,6 +8,18 @@ from harness import BIN, eventually
 
 WITH_PSET = os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}"}
 
+# A copy can't be completed while the file "held" exists.
+HELD_COPIES = """
+#include <fcntl.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int utimensat(int folder, const char* path, const struct timespec times[2], int flags) {
+  while (path && strstr(path, "/draft.") && access("held", F_OK) == 0) usleep(10000);
+  return syscall(SYS_utimensat, folder, path, times, flags);
+}
+"""
+
 # Tells what it has found, and then runs each order once.
 RANK = r"""
 printf '{"rank": %s, "pid": %s, "restarts": %s, "home": "%s", "kept": "%s", "found": "%s"}\n' \

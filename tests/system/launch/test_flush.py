@@ -94,6 +94,13 @@ def test_a_job_whose_last_commit_is_lost_before_its_flush_does_not_get_0(chain):
     assert chain.on_disk() == [10]
 
 
+def test_a_job_whose_last_seal_is_not_committed_does_not_get_0(chain):
+    script = f"{SEAL} 1 --wait disk; [ $PSET_WORLD_RANK = 3 ] || {{ {SEAL} 2; }}"
+    status, errors = chain.run(script=script, env=WITH_PSET)
+    assert status == 74 and "the last checkpoint, 2, was not committed" in errors, errors
+    assert chain.on_disk() == [1]
+
+
 def test_a_world_that_shrinks_flushes_its_last_commit_and_ends(chain):
     layout = '[[set]]\nname = "coupled"\nranks = "0-5"\n'
     job = chain.start("--nodes", 3, layout=layout)

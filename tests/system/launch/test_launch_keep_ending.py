@@ -4,18 +4,8 @@ import os
 
 import pytest
 from harness import eventually
+from kept_world import HELD_COPIES
 
-# A copy can't be completed while the file "held" exists.
-HELD_COPIES = """
-#include <fcntl.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-int utimensat(int folder, const char* path, const struct timespec times[2], int flags) {
-  while (path && strstr(path, "/draft.") && access("held", F_OK) == 0) usleep(10000);
-  return syscall(SYS_utimensat, folder, path, times, flags);
-}
-"""
 GIVEN_UP = "checkpoint {} is only in memory, and is given up with the job"
 # It is so long that a test would fail if a launcher waited it out.
 LONG_GRACE = ["--grace", "10m"]

@@ -1,15 +1,18 @@
 """Checkpoints in memory with the MPI library."""
 
+import json
 import signal
 import subprocess
 import sys
 
 import pytest
-from harness import BIN, ROOT, eventually
+from harness import BIN, ROOT, eventually, run_pset
 
 sys.path.append(str(ROOT / "tests/mpi"))
+sys.path.append(str(ROOT / "tests/system/launch"))
 import mpi_job  # noqa: E402
 from kept_job import BEGAN  # noqa: E402
+from kept_world import HELD_COPIES  # noqa: E402
 from launched_job import UNSHARE  # noqa: E402
 
 pytestmark = pytest.mark.skipif(not (BIN / "mpi-kept").exists(), reason="Open MPI 5 is missing")
@@ -78,6 +81,41 @@ def test_the_last_seal_before_pset_end_is_settled(job):
     assert job.await_exit() == 0
     last = max(int(line["step"]) for line in job.find(r"sealed (?P<step>\d+) in .*: ok"))
     assert job.find(f"checkpoint {last} is only in memory")
+
+
+def leave_with_copies_held(job, held, *flags):
+    """All ranks call pset_leave before any copy of their last seal is whole."""
+    (rest := job.folder / "rest").touch()
+    job.start([BIN / "mpi-kept", 4096, 20], 6, mpi_job.SMALL_LAYOUT,
+              flags=[*KEEP, "--flush", "kept", *flags])
+    for name in held, "leave":
+        (job.folder / name).touch()
+    rest.unlink()
+    job.await_lines(r"kept: rank \d+ leaves", 6, unless="WRONG")
+
+
+@pytest.fixture
+def held(preload, monkeypatch):
+    """The name of a file that keeps copies from being completed."""
+    for name, value in preload(HELD_COPIES).items():
+        monkeypatch.setenv(name, value)
+    return "held"
+
+
+def test_the_last_seal_before_pset_leave_reaches_the_disk(job, held):
+    leave_with_copies_held(job, held, "--grace", "10m")
+    (job.folder / held).unlink()
+    assert job.await_exit() == 0
+    kept = run_pset("kept", "--in", job.folder / "kept/coupled", "--verify", "--json")
+    assert [row["number"] for row in json.loads(kept.stdout)["on_disk"]] == [1]
+
+
+def test_pset_leave_gives_a_seal_up_after_one_grace_and_the_job_gets_no_0(job, held):
+    leave_with_copies_held(job, held, "--grace", "1s")
+    job.await_lines("leaves before checkpoint 1 is committed")
+    eventually(lambda: " left" in job.pset("log", "--all").stdout)
+    (job.folder / held).unlink()
+    assert job.await_exit() == 74
 
 
 def test_a_commit_in_memory_lets_a_planned_drain_go_ahead(job):
