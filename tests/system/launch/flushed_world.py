@@ -45,7 +45,9 @@ class Chain:
         return sorted(self.folder.glob(f"*-{number}-*/*.tar"))
 
     def contents(self):
-        return {path: path.is_file() and path.read_bytes() for path in self.folder.rglob("*")}
+        """Leaves drafts out, since the job's end may stop a helper that has just made one."""
+        return {path: path.is_file() and path.read_bytes() for path in self.folder.rglob("*")
+                if not path.name.startswith(".draft-")}
 
 
 def found(job):

@@ -40,7 +40,8 @@ def test_each_node_writes_one_file_that_tar_can_read_and_old_ones_are_pruned(cha
         flush(job, number)
     job.world.finish()
     assert chain.on_disk() == [30, 20] and not chain.tar_files(10)
-    assert len(list(chain.folder.glob("index/*"))) == 1 and (chain.folder / "notes").exists()
+    assert len(list(chain.folder.glob("index/[0-9]*"))) == 1
+    assert (chain.folder / "notes").exists()
     for file in chain.tar_files(30):
         subprocess.run(["tar", "-xf", file], cwd=tmp_path, check=True, capture_output=True)
     assert [(tmp_path / f"{rank}/deep/state").read_text().strip() for rank in range(6)] == [
@@ -157,7 +158,7 @@ def test_a_folder_that_hangs_for_good_fails_the_job(chain, preload):
 def test_a_folder_that_is_removed_is_not_made_again(chain):
     job = chain.start()
     flush(job, 10)
-    eventually(lambda: len(list(chain.folder.glob("index/*"))) == 1)
+    eventually(lambda: len(list(chain.folder.glob("index/[0-9]*"))) == 1)
     shutil.rmtree(chain.folder)
     job.commit(20)
     (job.cluster.folder / "stop").touch()

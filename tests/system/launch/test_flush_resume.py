@@ -42,7 +42,7 @@ def test_damage_sends_every_rank_to_the_checkpoint_before(chain, damage):
 @pytest.mark.parametrize("harm", ["every checkpoint", "the index", "no index"])
 def test_a_job_does_not_start_over_because_of_damage(chain, harm):
     chain.fill(10)
-    [index] = chain.folder.glob("index/*")
+    [index] = chain.folder.glob("index/[0-9]*")
     if harm == "no index":
         index.unlink()
     else:
