@@ -64,9 +64,10 @@ void Residents::closed(ConnectionId connection) {
   }
 }
 
+// The node may have lost its seat since the change, or by the same entry.
 void Residents::absorb(const Change& change) {
-  const auto is_self = [self = node_.self()](NodeId node) { return node == self; };
-  for (const Attached& attached : change.attached.rows_on(is_self)) admit(attached);
+  const auto is_own = [&](NodeId seat) { return node_.is_own(seat); };
+  for (const Attached& attached : change.attached.rows_on(is_own)) admit(attached);
   for (const Outcome& outcome : change.outcomes) expected_.erase(outcome.request);
   for (const Departed& departed : change.departed) {
     for (const ProcessId process : departed.among(live_)) forget(process);
@@ -76,8 +77,8 @@ void Residents::absorb(const Change& change) {
 
 void Residents::restore(Index after, const Attachments& live) {
   std::set<ProcessId> gone = live_;
-  const auto is_self = [self = node_.self()](NodeId node) { return node == self; };
-  for (const Attached& attached : live.rows_on(is_self)) {
+  const auto is_own = [&](NodeId seat) { return node_.is_own(seat); };
+  for (const Attached& attached : live.rows_on(is_own)) {
     if (gone.erase(attached.process) == 0) admit(attached);
   }
   for (const ProcessId process : gone) forget(process);

@@ -76,5 +76,24 @@ TEST_F(Follows, ARestartedDaemonIsToldAgain) {
   EXPECT_TRUE(is_woken_by_meeting(0));
 }
 
+TEST(RetiredFollower, IsWokenByItsEvictionThoughItAttachedInTheEntryThatRetiredItsNode) {
+  Stage stage(5);
+  Process& rank = stage.attach(stage.coordinator(), 0);
+  for (Daemon& daemon : stage.cluster.daemons()) daemon.set_sync_time(20ms);
+  const Machine machine = stage.leaves().back();
+  stage.population.excuse(machine);
+  Process& spare = stage.population.start_program(machine).open(1, PSET_ROLE_SPARE);
+  spare.follow("ocean");
+  // The attach and the retirement both wait for this entry, and so share the next.
+  stage.start(rank, create("ice"));
+  stage.run_for(1ms);
+  const Pending joined = stage.start(spare, JoinCall{});
+  stage.run_for(2ms);
+  stage.cluster.retire(stage.coordinator(), {machine});
+  ASSERT_EQ(stage.finish(joined).status, PSET_OK);
+  // A program that is not woken reads its mail after half a second.
+  EXPECT_TRUE(stage.eventually([&] { return !spare.in(); }, 450ms));
+}
+
 }  // namespace
 }  // namespace pset::sim
