@@ -12,6 +12,7 @@ Question AnswerChecker::ask(ProcessId self, const Call& call) {
     waived_.insert({rebuild->name, rebuild->newer_than});
   }
   const auto* commit = std::get_if<CommitCall>(&call);
+  const bool overlaps = commit && open_commits_[{commit->keep.set, commit->keep.value}]++ > 0;
   return {.call = call,
           .asker = self,
           .asked = cluster_.timeline().now(),
@@ -20,7 +21,7 @@ Question AnswerChecker::ask(ProcessId self, const Call& call) {
           .changed = changed_,
           .left_alone = left_alone_,
           .values = commit ? truth_.values(commit->keep.set.name).size() : 0,
-          .retry = publish && publish->submission->attempt > 0};
+          .retry = overlaps || (publish && publish->submission->attempt > 0)};
 }
 
 void AnswerChecker::check(ProcessId self, const Question& question, const Answer& answer) {
@@ -143,7 +144,8 @@ void AnswerChecker::check_failed(RequestId request, pset_status said) const {
 
 // At some moment of a call that succeeds, spares would have been given that value or a greater one.
 void AnswerChecker::check_commit(const Keep& keep, const Question& question, pset_status said) {
-  const bool is_repeat = commits_in_doubt_.contains({keep.set, keep.value});
+  const bool is_repeat = question.retry || commits_in_doubt_.contains({keep.set, keep.value});
+  --open_commits_[{keep.set, keep.value}];
   if (said == PSET_UNKNOWN) commits_in_doubt_.insert({keep.set, keep.value});
   if (said != PSET_OK && said != PSET_UNDERCUT) return;
   const SetModel::SetVersion& version = truth_.committed(keep.set);

@@ -16,7 +16,7 @@ struct Question {
   SetName changed;           // the last that a check had said to have a successor
   SetName left_alone;        // the last of which a check had said that it is out of touch
   size_t values = 0;         // that a commit's name had had
-  bool retry = false;        // of a publish whose fate was unknown
+  bool retry = false;        // of a publish whose fate was unknown, or of an open commit
   bool interrupted = false;  // the process was frozen meanwhile
 };
 
@@ -51,6 +51,7 @@ class AnswerChecker {
   SetName left_alone_;
   std::map<SetName, int64_t> standing_;  // the values of arrivals whose calls gave up
   std::set<std::pair<SetName, int64_t>> commits_in_doubt_;
+  std::map<std::pair<SetName, int64_t>, int> open_commits_;  // how many calls await an answer
   std::map<std::string, Version> looked_up_;
   std::map<SetName, uint64_t> collected_;    // the last meeting of each version
   std::set<SetName> waived_;                 // it asked for a newer version instead

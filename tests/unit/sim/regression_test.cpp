@@ -225,5 +225,24 @@ TEST(Regression, ADaemonRetiredWithAllOfItsUsualPeersLearnsOfIt) {
   }
 }
 
+TEST(Regression, ACommitThatRepeatsAnOpenCallMayBeUndercut) {
+  Stage stage(3);
+  Process& rank = *stage.attach_ranks(1).front();
+  Process& tool = stage.observer(stage.leaves().front());
+  const SetName first{"ocean", Version(1)};
+  const Pending earlier = stage.start(tool, CommitCall{{first, 7}});
+  stage.run_for(50us);
+  tool.program().stall();
+  const Pending repeat = stage.start(tool, CommitCall{{first, 7}});
+  stage.run_for(200ms);
+  ASSERT_EQ(
+      stage.call(rank, RebuildCall{.name = "ocean", .value = 3, .newer_than = Version(1)}).status,
+      PSET_OK);
+  stage.run_for(200ms);
+  tool.program().resume();
+  EXPECT_EQ(stage.finish(earlier).status, PSET_OK);
+  EXPECT_EQ(stage.finish(repeat).status, PSET_UNDERCUT);
+}
+
 }  // namespace
 }  // namespace pset::sim
