@@ -136,6 +136,8 @@ for rank in range(%d):
 FINALIZED = """
 import gc, pset
 
+gc.disable()  # Finalizers run in the order of creation only if no collection comes in between.
+
 class Model:
     def __del__(self):
         for use in self.uses:
