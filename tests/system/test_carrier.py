@@ -140,13 +140,15 @@ def test_quick_flaps_in_which_another_program_writes_stop_nobody(cabled, request
     if ran_in_own_network(request, SETUP):
         return
     job = cabled(gateway=True)
-    for _ in range(6):
-        with job.outage():
-            job.cable.set_carrier(False)
-            job.write_to_all()
-            job.cable.set_carrier(True)
-        time.sleep(0.6)
-    job.assert_unharmed()
+    # A retry falls between two flaps now and then, so one series may do no harm.
+    for _ in range(8):
+        for _ in range(6):
+            with job.outage():
+                job.cable.set_carrier(False)
+                job.write_to_all()
+                job.cable.set_carrier(True)
+            time.sleep(0.6)
+        job.assert_unharmed()
 
 
 def test_a_flap_just_as_a_firewall_begins_evicts_nobody(cabled, request):
