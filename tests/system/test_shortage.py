@@ -238,7 +238,10 @@ def check_catches_up(make_cluster, rate, churn, outages):
 
 
 STAYS_BEHIND = r"\d+ entries behind after outage \d"
-NO_ROOM = pytest.mark.xfail(reason="the link has no room for the backlog", match=STAYS_BEHIND)
+# A real link's jam can't be forced, so these marks are not strict. The simulator's tests of the
+# same bugs, in test_open_faults.py, are.
+NO_ROOM = pytest.mark.xfail(reason="the link has no room for the backlog", match=STAYS_BEHIND,
+                            strict=False)
 
 
 @pytest.mark.parametrize("mbit", [20, pytest.param(10, marks=NO_ROOM),
@@ -252,7 +255,7 @@ def test_a_paused_daemon_catches_up_over_a_busy_link(make_cluster, request, mbit
 
 
 @pytest.mark.xfail(reason="repeated pulls, observers' waves and pings fill the link",
-                   match=STAYS_BEHIND)
+                   match=STAYS_BEHIND, strict=False)
 def test_a_daemon_catches_up_after_short_pauses_on_a_very_slow_link(make_cluster, request):
     """Not every outage starts the jam, so they go on until one does."""
     if ran_in_own_network(request, OWN_QUEUE):
