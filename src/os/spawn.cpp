@@ -41,6 +41,7 @@ void become(const Command& command, pid_t parent, std::map<int, int>& descriptor
   sigprocmask(SIG_SETMASK, &blocked, nullptr);
   if (!command.outlives_us && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent))
     return;
+  if (!command.folder.empty() && chdir(command.folder.c_str()) != 0) return;
   if (command.before_exec && !command.before_exec()) return;
   if (!renumber(descriptors)) return;
   if (users_file_limit) setrlimit(RLIMIT_NOFILE, &*users_file_limit);
@@ -132,6 +133,8 @@ Result<pid_t> spawn(const Command& command) {
   const pid_t pid = start_child(child, error);
   if (error == 0) return pid;
   if (pid > 0) waitpid(pid, nullptr, 0);
+  if (!command.folder.empty() && access(command.folder.c_str(), X_OK) != 0)
+    return cannot_run(command.arguments[0] + " in " + command.folder, errno);
   if (error == ENOENT && find_program(command.arguments[0])) {
     return fail(PSET_BAD_ARGUMENT,
                 "cannot run {}: its interpreter is missing; see to its #! line, which must not end "

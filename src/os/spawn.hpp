@@ -61,6 +61,7 @@ struct Command {
   // The child calls it first, in our memory. It must not allocate, and fails by returning false
   // with errno set.
   std::function<bool()> before_exec;
+  std::string folder;  // to run in; empty for ours
 };
 
 // The child leads a session of its own, so that a terminal's signals reach only us. It fails with

@@ -29,7 +29,8 @@ constexpr uint32_t kOrderLabel = UINT32_MAX;
 struct Order {
   std::vector<std::string> arguments;
   std::vector<std::string> settings;  // NAME=VALUE
-  PSET_FIELDS(arguments, settings)
+  std::string folder;
+  PSET_FIELDS(arguments, settings, folder)
 };
 constexpr uint32_t kReleaseLabel = kOrderLabel - 1;
 
@@ -195,7 +196,8 @@ class Warden {
     if (permit_.are_starts_cancelled()) return fail(PSET_SUPERSEDED, "the world is over");
     Command command{.arguments = order.arguments,
                     .descriptors = {{0, -1}, {1, -1}, {2, -1}},
-                    .shares_session = true};
+                    .shares_session = true,
+                    .folder = order.folder};
     for (const std::string& setting : order.settings) add_setting(command.variables, setting);
     for (const auto& [number, file] : files_) command.descriptors[number] = file.get();
     if (const auto keep = command.variables.find("PSET_KEEP"); keep != command.variables.end())
@@ -252,7 +254,7 @@ Result<> order_start(Helper& warden, const Command& command) {
     if (file < 0 || !sent) continue;
     sent = fence::send_labelled_file(socket, number, Descriptor(fcntl(file, F_DUPFD_CLOEXEC, 0)));
   }
-  const Order order{command.arguments, settings_of(command.variables)};
+  const Order order{command.arguments, settings_of(command.variables), command.folder};
   return sent.and_then([&] { return fence::wrap(kOrderLabel, encode(order)); })
       .and_then([&](const fence::LabelledFile& labelled) {
         return fence::send_labelled_file(socket, labelled.label, labelled.file);

@@ -126,7 +126,8 @@ int launch(const Context& context, const LaunchOptions& options) {
   if (plan.slots == 0) plan.slots = std::min(plan.binder.usual_slots(), launch::kMaxSlots);
   plan.root_rank = root_rank_of(layout, plan.set);
   plan.host_of = [&](NodeId node) { return hosts.host_of(node); };
-  plan.dir = context.dir;
+  plan.dir = std::filesystem::absolute(context.dir);  // ranks may run in another folder
+  plan.node_name = status.host.name;
   plan.job = status.job;
   plan.exported = std::move(exported);
   plan.long_pmi_lines = launch::read_long_pmi_lines(plan.programs);

@@ -150,6 +150,7 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
           ->capture_default_str(),
       add_duration(app, "--init-limit", init_limit,
                    "How long a static MPI program may take to reach MPI_Init; 0 for ever")};
+  std::ranges::copy(paths.add_to(app), std::back_inserter(options));
   std::ranges::copy(flush.add_to(app), std::back_inserter(options));
   std::ranges::copy(unattended.add_to(app), std::back_inserter(options));
   std::ranges::copy(binding.add_to(app), std::back_inserter(options));
@@ -172,6 +173,7 @@ std::vector<std::string> LaunchFlags::words() const {
   if (!wrapped.empty()) words.push_back("--wrapped=" + wrapped);
   if (label) words.emplace_back("--label");
   if (start_early) words.emplace_back("--start-early");
+  std::ranges::copy(paths.words(), std::back_inserter(words));
   std::ranges::copy(flush.words(), std::back_inserter(words));
   std::ranges::copy(unattended.words(), std::back_inserter(words));
   std::ranges::copy(binding.words(), std::back_inserter(words));
@@ -194,6 +196,7 @@ std::vector<launch::Program> LaunchFlags::all_programs(
   }
   if (all.empty()) throw Failure(PSET_BAD_ARGUMENT, "give a program after --, or --program");
   for (launch::Program& one : all) {
+    paths.anchor(one);
     if (!wrapped.empty()) one.file = must(launch::find_program(wrapped));
   }
   if (all.size() > 1 && std::ranges::any_of(all, is_linked_to_library)) {
@@ -222,6 +225,7 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                     .trust_wrapper = trust_wrapper};
   plan.in_place = is_linked_to_library(plan.programs[0]);
   unattended.fill(plan);
+  plan.files = paths.paths();
   must(check_name(plan.set));
   for (const LayoutSet& named : layout.sets) plan.layout_sets.push_back(named.name);
   check_programs(plan, sets);

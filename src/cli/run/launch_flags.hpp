@@ -7,6 +7,7 @@
 
 #include "cli/run/bind_flags.hpp"
 #include "cli/run/flush_flags.hpp"
+#include "cli/run/path_flags.hpp"
 #include "cli/run/unattended_flags.hpp"
 #include "directory/layout.hpp"
 #include "launch/policy/options.hpp"
@@ -29,6 +30,7 @@ struct LaunchFlags {
   UnattendedFlags unattended;
   BindFlags binding;
   FlushFlags flush;
+  PathFlags paths;
 
   // Those that apply without the launcher too.
   void add_wrapper_flags(CLI::App& app);

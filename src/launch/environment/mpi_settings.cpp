@@ -110,7 +110,8 @@ std::string parameters_for(const Plan& plan, const World& world,
   // Pretend nodes reach each other on loopback, which MPI libraries pass over.
   if (!is_set("OMPI_MCA_btl_tcp_if_exclude")) text += "btl_tcp_if_include = lo\n";
   const uint32_t ranks = world.in_place ? plan.layout_ranks : world.size();
-  if (ranks > *plan.shared_cores) text += "mpi_yield_when_idle = 1\n";
+  // Any number of other worlds may come to share those cores.
+  if (plan.many_worlds || ranks > *plan.shared_cores) text += "mpi_yield_when_idle = 1\n";
   return text;
 }
 
@@ -190,7 +191,10 @@ Variables variables_for(const Plan& plan, const World& world, const LocalRank& r
   variables.merge(rank_variables(world, rank));
   variables.merge(root_variables(world));
   variables.merge(libpmi_variables(plan.libpmi));
-  variables.merge(plan.binder.variables_for(&rank - world.local.data(), world.local.size()));
+  if (plan.copy) variables["PSET_WORLD_COPY"] = std::to_string(*plan.copy);
+  if (plan.parameter) variables["PSET_WORLD_PARAMETER"] = *plan.parameter;
+  const auto [share, shares] = plan.share_for(world, &rank - world.local.data());
+  variables.merge(plan.binder.variables_for(share, shares));
   // MVAPICH2 would bind the rank again, to one core of its own choice.
   if (variables.contains(kCpusVariable)) add_defaults(variables, {{"MV2_ENABLE_AFFINITY", "0"}});
   variables.insert(plan.exported.begin(), plan.exported.end());

@@ -122,8 +122,10 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
     world.local.push_back(std::move(local));
   }
   std::ranges::sort(world.local, {}, &LocalRank::rank);
-  for (size_t position = 0; position < world.local.size(); ++position)
-    world.local[position].cpus = plan.binder.cpus_for(position, world.local.size());
+  for (size_t position = 0; position < world.local.size(); ++position) {
+    const auto [share, shares] = plan.share_for(world, position);
+    world.local[position].cpus = plan.binder.cpus_for(share, shares);
+  }
   const Ending least = Ending::unpack(meeting.value);
   return Met{std::move(world), least, name_of(reader, meeting, least.rank)};
 }

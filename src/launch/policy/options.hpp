@@ -37,6 +37,13 @@ struct Watch {
   Duration command_limit = std::chrono::seconds(60);
 };
 
+// Paths in which "{world}" and "{node}" stand for those names. Each is empty unless it is given.
+struct WorldPaths {
+  std::string chdir;
+  std::string output;
+  std::string input;
+};
+
 struct Plan {
   std::filesystem::path dir;  // the daemon's
   std::string set;            // whose versions are the worlds
@@ -79,6 +86,19 @@ struct Plan {
   std::function<std::vector<std::string>()> contacts_in_order;
   // Of a node, if that can be found out.
   std::function<std::optional<Host>(NodeId)> host_of;
+  // The layout declares worlds, so others may run on this node beside that of `set`.
+  bool many_worlds = false;
+  std::optional<uint32_t> copy;          // as in that world's terms
+  std::optional<std::string> parameter;  // as `pset start` has given it to that world
+  WorldPaths files;
+  std::string node_name;
+
+  // Which of so many equal shares of the node's CPUs and GPUs the world's rank at `position` gets.
+  // A lone world's ranks spread over the whole node. Among many, each rank has its slot's share.
+  [[nodiscard]] std::pair<size_t, size_t> share_for(const World& world, size_t position) const {
+    if (many_worlds) return {world.local[position].slot, slots};
+    return {position, world.local.size()};
+  }
 
   // Whether the user must have given the job's input to this launcher, if to any.
   [[nodiscard]] bool has_the_jobs_input() const {

@@ -102,6 +102,13 @@ InputSource::InputSource(const Descriptor& recording) : kind_(kind_of_input()) {
   }
 }
 
+InputSource InputSource::of_file(const Descriptor& file) {
+  InputSource source;
+  source.kind_ = Kind::kFile;
+  source.file_ = file.get();
+  return source;
+}
+
 uint64_t InputSource::size() const { return std::max<off_t>(status_of(file_).st_size - start_, 0); }
 
 Result<InputMark> InputSource::mark(uint64_t size, const std::function<bool()>& goes_on) const {

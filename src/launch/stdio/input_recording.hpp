@@ -23,6 +23,8 @@ class InputSource {
 
   // `recording` is ours, or that of the parent whose input we share. It must outlive this.
   explicit InputSource(const Descriptor& recording);
+  // A regular file in place of our input. It must outlive this.
+  [[nodiscard]] static InputSource of_file(const Descriptor& file);
 
   [[nodiscard]] Kind kind() const { return kind_; }
   // Of a stream, what has been recorded so far; of a file, what it holds now.
@@ -38,6 +40,8 @@ class InputSource {
   [[nodiscard]] bool may_grow() const;
 
  private:
+  InputSource() = default;
+
   Kind kind_ = Kind::kDevice;
   int file_ = STDIN_FILENO;
   off_t start_ = 0;

@@ -63,17 +63,18 @@ std::string too_long() {
 
 }  // namespace
 
-Input::Input(const InputSource& source, const Plan& plan, SetName world)
-    : source_(source),
+Input::Input(const InputSource& source, Descriptor file, const Plan& plan, SetName world)
+    : own_file_(std::move(file)),
+      source_(own_file_ ? own_source_ : source),
       dir_(plan.dir),
-      is_the_jobs_(plan.has_the_jobs_input()),
+      is_the_jobs_(own_file_ || plan.has_the_jobs_input()),
       world_(std::move(world)),
       stop_(eventfd(0, EFD_CLOEXEC)),
       bell_(eventfd(0, EFD_CLOEXEC)) {}
 
-Result<std::unique_ptr<Input>> Input::open(const InputSource& source, const Plan& plan,
-                                           const SetName& world) {
-  std::unique_ptr<Input> input(new Input(source, plan, world));
+Result<Input::Pointer> Input::open(const InputSource& source, Descriptor file, const Plan& plan,
+                                   const SetName& world) {
+  Pointer input(new Input(source, std::move(file), plan, world));
   std::array<int, 2> ends{};
   if (!input->stop_ || !input->bell_ || pipe2(ends.data(), O_CLOEXEC) != 0) {
     return fail_errno("make a pipe for input");
@@ -83,6 +84,10 @@ Result<std::unique_ptr<Input>> Input::open(const InputSource& source, const Plan
   fcntl(ends[1], F_SETFL, O_NONBLOCK);
   input->thread_ = start_quiet_thread([self = input.get()] { self->run(); });
   return input;
+}
+
+void Input::Closer::operator()(Input* input) const {
+  if (!input->own_file_ || !Errand<void>().try_start([input] { delete input; })) delete input;
 }
 
 Input::~Input() {

@@ -19,9 +19,16 @@ namespace pset::launch {
 
 class Input {
  public:
-  // `source` must outlive the result.
-  [[nodiscard]] static Result<std::unique_ptr<Input>> open(const InputSource& source,
-                                                           const Plan& plan, const SetName& world);
+  // One that has a file of its own is ended in the background, since a read of that file may hang,
+  // and the launcher's other worlds must not wait for it.
+  struct Closer {
+    void operator()(Input* input) const;
+  };
+  using Pointer = std::unique_ptr<Input, Closer>;
+
+  // The input is `file` if that is open, and otherwise `source`, which must outlive the result.
+  [[nodiscard]] static Result<Pointer> open(const InputSource& source, Descriptor file,
+                                            const Plan& plan, const SetName& world);
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
   ~Input();
@@ -37,7 +44,7 @@ class Input {
   [[nodiscard]] std::optional<std::string> take_failure();
 
  private:
-  Input(const InputSource& source, const Plan& plan, SetName world);
+  Input(const InputSource& source, Descriptor file, const Plan& plan, SetName world);
 
   // These run on the thread. Those that return bool give false once there is no more to do.
   void run();
@@ -55,6 +62,8 @@ class Input {
   [[nodiscard]] bool pause(Duration length) const;
   [[nodiscard]] bool await(int descriptor, int16_t events) const;
 
+  Descriptor own_file_;
+  InputSource own_source_ = InputSource::of_file(own_file_);
   const InputSource& source_;
   std::filesystem::path dir_;
   bool is_the_jobs_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pty.h>
+#include <sys/eventfd.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -40,13 +41,19 @@ void reset_modes(int end) {
 
 }  // namespace
 
-Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock) {
+Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock,
+                                             const std::string& world) {
   std::unique_ptr<Output> output(new Output);
+  output->world_ = world;
+  output->bell_ = Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!output->bell_) return fail_errno("make a pipe for output");
   output->label_ = label;
   output->lock_ = lock;
   output->slots_.resize(slots);
   Result<> made;
-  for (Slot& slot : output->slots_) made = made.and_then([&] { return output->renew(slot, ""); });
+  for (Slot& slot : output->slots_) {
+    if (made && world.empty()) made = output->renew(slot, "");
+  }
   return made.and_then([&] { return output->add_pipe(O_NONBLOCK, "", &output->own_errors_); })
       .map([&](Descriptor errors) {
         output->own_errors_ = std::move(errors);
@@ -54,16 +61,28 @@ Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock)
         output->done_ = done.get_future();
         output->thread_ = std::thread([self = output.get(), done = std::move(done)]() mutable {
           self->run();
+          self->close_file();
           done.set_value();
         });
         return std::move(output);
       });
 }
 
-bool Output::finish(Duration limit) {
+void Output::print_to(Descriptor file) { file_ = file.release(); }
+
+void Output::close() {
   finishing_ = true;
   slots_.clear();
   own_errors_ = {};
+  eventfd_write(bell_.get(), 1);
+}
+
+bool Output::has_finished() const {
+  return finishing_ && done_.wait_for(Duration()) == std::future_status::ready;
+}
+
+bool Output::finish(Duration limit) {
+  close();
   if (!thread_.joinable()) return true;
   while (done_.wait_for(kLongestTurn) != std::future_status::ready) {
     if (limit == Duration() || hung_for(current_time()) < limit) continue;
@@ -83,21 +102,36 @@ Duration Output::hung_for(Time now) {
 }
 
 std::string Output::loss() const {
-  return loss_.empty() && complained_ ? "output was lost" : loss_;
+  if (!loss_.empty()) return named(loss_);
+  return complained_ ? named("output was lost") : "";
+}
+
+std::string Output::named(std::string_view text) const {
+  return world_.empty() ? std::string(text) : fmt::format("{}: {}", world_, text);
 }
 
 Result<Output::Outlets> Output::assign(size_t slot, uint32_t rank) {
   Slot& chosen = slots_[slot];
-  const std::string label = label_ ? fmt::format("{}: ", rank) : "";
+  const std::string label =
+      label_ ? fmt::format("{}{}{}: ", world_, world_.empty() ? "" : "/", rank) : "";
   // A line that a killed rank has left open must not run into its successor's first.
   const Result<> ready =
-      label == chosen.label && !has_open_line_ ? Result<>() : renew(chosen, label);
+      chosen.output && label == chosen.label && !has_open_line_ ? Result<>() : renew(chosen, label);
   for (const int end : {chosen.output.get(), chosen.errors.get()}) reset_modes(end);
   return ready.map([&] { return Outlets{chosen.output.get(), chosen.errors.get()}; });
 }
 
+int Output::errors_of(size_t slot) {
+  Slot& chosen = slots_[slot];
+  if (chosen.errors) return chosen.errors.get();
+  Result<Descriptor> errors = add_pipe(0, "", &chosen.errors);
+  if (!errors) return own_errors();
+  chosen.errors = std::move(*errors);
+  return chosen.errors.get();
+}
+
 void Output::say(std::string_view text) const {
-  const std::string line = fmt::format("pset: {}\n", text);
+  const std::string line = fmt::format("pset: {}\n", named(text));
   std::ignore = write(own_errors(), line.data(), line.size());
 }
 
@@ -107,7 +141,7 @@ void Output::note_loss(std::string_view why) {
   say(loss_);
 }
 
-// The old channels may still hold another rank's lines. Their end wakes the thread.
+// The old channels may still hold another rank's lines.
 Result<> Output::renew(Slot& slot, const std::string& label) {
   return add_terminal(label, &slot.output).and_then([&](Descriptor output) {
     return add_pipe(0, label, &slot.errors).map([&](Descriptor errors) {
@@ -138,6 +172,7 @@ Descriptor Output::add_channel(std::array<int, 2> ends, int target, const std::s
                                const Descriptor* stream) {
   const std::lock_guard lock(mutex_);
   added_.push_back({Descriptor(ends[0]), target, label, stream});
+  eventfd_write(bell_.get(), 1);
   return Descriptor(ends[1]);
 }
 
@@ -174,16 +209,18 @@ void Output::run() {
   for (std::vector<Channel> channels; update(channels);) {
     watched.clear();
     for (const Channel& channel : channels) watched.push_back({channel.source.get(), POLLIN});
+    watched.push_back({bell_.get(), POLLIN});
     const Time idle_since = current_time();
     const auto wait = std::chrono::ceil<std::chrono::milliseconds>(patience);
     const bool finishing = finishing_;
     if (patience == kIdle) set_idle_on(watched);
     poll(watched.data(), watched.size(), finishing ? 0 : static_cast<int>(wait.count()));
     set_idle_on({});
+    if (eventfd_t rings = 0; watched.back().revents != 0) eventfd_read(bell_.get(), &rings);
     const Time last_polled = std::exchange(polled, current_time());
     patience = kIdle;
     std::set<const Descriptor*> served;
-    for (size_t position = 0; position < watched.size(); ++position) {
+    for (size_t position = 0; position < channels.size(); ++position) {
       Channel& channel = channels[position];
       const bool readable = watched[position].revents != 0;
       // A dead rank's lines go before its successor's, unless something keeps adding to them.
@@ -199,7 +236,8 @@ void Output::run() {
           readable ? !take_in(channel) || (finishing && ++channel.last_reads == kReadsToEmpty)
                    : finishing;
       if (ended) channel.source = {};
-      if (ended && channel.is_in_a_line() && (!finishing_ || channel.has_successor))
+      if (ended && channel.is_in_a_line() &&
+          (!finishing_ || channel.has_successor || !world_.empty()))
         channel.buffered += '\n';
       const bool overdue = channel.waited >= kLongestDelay;
       const bool whole = ended || overdue || channel.buffered.size() >= kLongestLineBytes;
@@ -212,7 +250,7 @@ void Output::run() {
 
 // False at the end of its input.
 bool Output::take_in(Channel& channel) {
-  static std::array<char, 65536> buffer;
+  std::array<char, 65536> buffer;  // NOLINT(*-member-init): read() fills it
   const ssize_t count = read(channel.source.get(), buffer.data(), buffer.size());
   if (count <= 0) return count < 0 && errno == EAGAIN;
   const std::string_view bytes(buffer.data(), count);
@@ -232,22 +270,36 @@ bool Output::take_in(Channel& channel) {
 void Output::pass_on(Channel& channel, size_t count) {
   if (count == 0) return;
   busy_ = true;
-  const bool locked = take_turn(channel.target);
+  const int target = target_of(channel);
+  const bool locked = target == channel.target && take_turn(target);
   std::string piece;
   for (std::string_view rest(channel.buffered.data(), count); !rest.empty();) {
     const std::string_view line = rest.substr(0, std::min(rest.find('\n'), rest.size() - 1) + 1);
     const std::string_view prefix = channel.in_line ? std::string_view() : channel.label;
     if (piece.size() + prefix.size() + line.size() > PIPE_BUF) {
-      deliver(channel.target, std::exchange(piece, {}));
+      deliver(target, std::exchange(piece, {}));
     }
     (piece += prefix) += line;
     channel.in_line = !line.ends_with('\n');
     rest.remove_prefix(line.size());
   }
-  deliver(channel.target, piece);
+  deliver(target, piece);
   if (locked) flock(lock_, LOCK_UN);
   busy_ = false;
   channel.buffered.erase(0, count);
+}
+
+int Output::target_of(const Channel& channel) const {
+  return has_own_file() && channel.stream != &own_errors_ ? file_.load() : channel.target;
+}
+
+// A network file system may tell of a failed write only now.
+void Output::close_file() {
+  if (!has_own_file()) return;
+  ++file_calls_;
+  const bool has_failed = ::close(file_) != 0 && errno != EINTR;
+  ++file_calls_;
+  if (has_failed) complain();
 }
 
 // A longer line is whole only if nobody writes between its pieces. But a launcher that is stopped
@@ -268,13 +320,12 @@ bool Output::take_turn(int target) {
 }
 
 bool Output::is_file(int target) {
-  std::optional<bool>& known = is_file_.at(target);
-  if (known) return *known;
+  if (const auto known = is_file_.find(target); known != is_file_.end()) return known->second;
   struct stat facts {};
   ++file_calls_;  // only a file makes this hang
   const bool found = fstat(target, &facts) == 0 && S_ISREG(facts.st_mode);
   ++file_calls_;
-  known = found;
+  is_file_[target] = found;
   return found;
 }
 
@@ -283,8 +334,13 @@ void Output::deliver(int target, std::string_view bytes) {
   file_calls_ += count;
   const bool written = write_all(target, bytes);
   file_calls_ += count;
-  if (written || errno == EPIPE || complained_.exchange(true)) return;
-  write_all(STDERR_FILENO, fmt::format("pset: output is being lost: {}\n", std::strerror(errno)));
+  if (!written && errno != EPIPE) complain();
+}
+
+void Output::complain() {
+  if (complained_.exchange(true)) return;
+  const std::string why = fmt::format("output is being lost: {}", std::strerror(errno));
+  write_all(STDERR_FILENO, fmt::format("pset: {}\n", named(why)));
 }
 
 }  // namespace pset::launch

@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <future>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -27,12 +28,23 @@ class Output {
   };
 
   // With `label`, each line of a rank's begins with "RANK: ". Unless `lock` is -1, it is a file
-  // that other launchers lock too while they write to the same output.
-  [[nodiscard]] static Result<std::unique_ptr<Output>> open(size_t slots, bool label, int lock);
+  // that other launchers lock too while they write to the same output. `world` is given for one of
+  // many: labels are then "WORLD/RANK: ", the launcher's lines and losses name it too, and a slot
+  // gets its terminal only when it is first used.
+  [[nodiscard]] static Result<std::unique_ptr<Output>> open(size_t slots, bool label, int lock,
+                                                            const std::string& world = "");
   Output(const Output&) = delete;
   Output& operator=(const Output&) = delete;
   ~Output() { std::ignore = finish({}); }
 
+  // The ranks print to this file, and not to our output and errors. Call it once, before assign().
+  void print_to(Descriptor file);
+  [[nodiscard]] bool has_own_file() const { return file_ >= 0; }
+
+  // Begins what finish() waits for. No rank may be left.
+  void close();
+  // All has been written since close(), or is in loss().
+  [[nodiscard]] bool has_finished() const;
   // Waits until all has been written. No rank may be left. False if hung_for() has reached a
   // `limit` other than 0: the rest is lost, and the thread still needs this object.
   [[nodiscard]] bool finish(Duration limit);
@@ -45,7 +57,7 @@ class Output {
   // Where the slot's process prints, now that it is this rank.
   [[nodiscard]] Result<Outlets> assign(size_t slot, uint32_t rank);
   // For the user's commands. Unlike own_errors(), it drops nothing.
-  [[nodiscard]] int errors_of(size_t slot) const { return slots_[slot].errors.get(); }
+  [[nodiscard]] int errors_of(size_t slot);
   // For the launcher's helpers.
   [[nodiscard]] int own_errors() const { return own_errors_.get(); }
   // A line of the launcher's, which is dropped if the reader is 64 KiB behind.
@@ -62,7 +74,7 @@ class Output {
  private:
   struct Channel {
     Descriptor source;
-    int target = -1;
+    int target = -1;  // STDOUT_FILENO or STDERR_FILENO
     std::string label;
     const Descriptor* stream = nullptr;  // where its other end is, or was
     std::string buffered;                // the start of a line
@@ -93,6 +105,10 @@ class Output {
                                        const std::string& label, const Descriptor* stream);
   [[nodiscard]] bool update(std::vector<Channel>& channels);
   void run();
+  void close_file();
+  void complain();
+  [[nodiscard]] std::string named(std::string_view text) const;
+  [[nodiscard]] int target_of(const Channel& channel) const;
   void set_idle_on(const std::vector<pollfd>& watched);
   bool take_in(Channel& channel);
   void pass_on(Channel& channel, size_t count);
@@ -100,6 +116,9 @@ class Output {
   [[nodiscard]] bool is_file(int target);
   void deliver(int target, std::string_view bytes);
 
+  std::string world_;
+  std::atomic<int> file_ = -1;  // from print_to(); the thread closes it
+  Descriptor bell_;             // wakes the thread for a new channel, or to finish
   bool label_ = false;
   int lock_ = -1;
   bool out_of_turn_ = false;  // the lock's holder seems to be stopped
@@ -108,8 +127,8 @@ class Output {
   std::atomic<bool> has_open_line_ = false;
   std::atomic<bool> busy_ = false;
   std::atomic<uint64_t> bytes_read_ = 0;
-  std::array<std::optional<bool>, 3> is_file_;  // by target
-  std::atomic<uint64_t> file_calls_ = 0;        // their starts and ends, so it is odd during one
+  std::map<int, bool> is_file_;           // by target
+  std::atomic<uint64_t> file_calls_ = 0;  // their starts and ends, so it is odd during one
   uint64_t seen_calls_ = 0;
   Time seen_at_;
   Duration hung_for_{};

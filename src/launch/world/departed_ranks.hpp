@@ -19,7 +19,7 @@ class Leavers {
     std::map<size_t, std::string> names;  // of the spared ranks, by position
     Ranks ranks;
     std::unique_ptr<Helper> pmix;  // Open MPI aborts a rank that loses its server
-    std::unique_ptr<Input> input;
+    Input::Pointer input;
     std::filesystem::path folder;
   };
 

@@ -110,6 +110,7 @@ void Watchdog::start_hooks() {
     hooks_.emplace_back(plan_.watch.on_hang,
                         Variables{{"PSET_DIR", plan_.dir},
                                   {"PSET_PID", std::to_string(program)},
+                                  {"PSET_SET", world_.set.name},
                                   {"PSET_RESTARTS", std::to_string(world_.restarts)},
                                   {"PSET_WORLD_RANK", std::to_string(rank.rank)}},
                         output_.errors_of(rank.slot), plan_.watch.command_limit);

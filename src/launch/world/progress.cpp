@@ -1,6 +1,7 @@
 #include "launch/world/progress.hpp"
 
 #include "launch/environment/mpi_settings.hpp"
+#include "launch/stdio/world_files.hpp"
 
 namespace pset::launch {
 
@@ -22,6 +23,7 @@ Result<ProgressSigns> ProgressSigns::open(Plan& plan) {
       if (plan.in_place) plan.exported[kBoardVariable] = path_of(board.file);
       if (plan.in_place)
         plan.exported[kFenceVariable] = std::string(plan.watch.fence_command.empty() ? "0" : "1");
+      plan.watch.progress_file = expand_path(plan.watch.progress_file, plan);
       plan.marks = &marks.mapping.as<ProgressMarks>();
       plan.board = &board.mapping.as<RankBoard>();
       return ProgressSigns(plan.watch, std::move(marks), std::move(board));

@@ -15,7 +15,8 @@ class ProgressSigns {
     Time time;
   };
 
-  // Puts its memory in the plan, and what ranks need in `plan.exported`.
+  // Puts its memory in the plan, and what ranks need in `plan.exported`. Each world has signs
+  // and a plan of its own, so a rank's mark is found by its position among that world's.
   [[nodiscard]] static Result<ProgressSigns> open(Plan& plan);
 
   // Before the world's ranks start, or in place once they have met.

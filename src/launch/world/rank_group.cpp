@@ -74,10 +74,12 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
           return fence::Client::open(plan_.dir, {world.set, world.stamp});
         })
         .and_then([&](std::optional<fence::Client> fence) {
-          return open_input(world).map([&](std::unique_ptr<Input> input) {
+          return open_shared_input(world).map([&](Input::Pointer input) {
+            const WorldFiles::Wanted wanted{.output = !output_.has_own_file(),
+                                            .input = world.is_local(reader_in(world, plan_))};
             present_.emplace(Part{world, kit.folder, make_ranks(kit, world),
                                   WireUp(world, std::move(fence), std::move(kit.pmix), events_),
-                                  std::move(input)});
+                                  WorldFiles(plan_, wanted), std::move(input)});
           });
         });
   });
@@ -192,6 +194,7 @@ void Crew::serve(Time now) {
     report(ended, now);
     return true;
   });
+  take_files(now);
   count_delay(now);
   if (const auto why = ranks.take_trouble()) events_.emplace_back(Unfit{*why});
   if (const auto why = present_->input ? present_->input->take_failure() : std::nullopt) {
@@ -276,7 +279,8 @@ void Crew::tidy() {
 }
 
 Duration Crew::longest_wait(Time now) const {
-  if (!present_ || present_->ranks.size() == 0) return Duration::max();
+  if (!present_) return Duration::max();
+  if (present_->ranks.size() == 0) return present_->files.longest_wait(now);
   if (present_->starting && !present_->stopped && !present_->ranks.is_starting()) return {};
   return std::min(next_look(), present_->wire_up.next_release()) - now;
 }
@@ -325,17 +329,42 @@ Result<> Crew::write_files(const World& world, const Descriptor& world_file,
   return scratch_.put(world_file_in(folder), {std::istreambuf_iterator<char>(saved), {}});
 }
 
-Result<std::unique_ptr<Input>> Crew::open_input(const World& world) const {
-  if (!world.is_local(reader_in(world, plan_))) return nullptr;
-  return Input::open(input_, plan_, world.set);
+// Many worlds can't share the launcher's own input, so there no rank reads it.
+Result<Input::Pointer> Crew::open_shared_input(const World& world) const {
+  if (plan_.many_worlds || !plan_.files.input.empty() || !world.is_local(reader_in(world, plan_)))
+    return nullptr;
+  return Input::open(input_, {}, plan_, world.set);
+}
+
+// A folder or file that can't be had counts as a program that can't be run.
+void Crew::take_files(Time now) {
+  Part& part = *present_;
+  std::optional<Result<WorldFiles::Opened>> opened = part.files.take();
+  if (!opened || !part.starting) return;
+  const Result<> taken = std::move(*opened).and_then([&](WorldFiles::Opened files) -> Result<> {
+    part.working_folder = std::move(files.folder);
+    if (files.output) output_.print_to(std::move(files.output));
+    if (!files.input) return {};
+    return Input::open(input_, std::move(files.input), plan_, part.world.set)
+        .map([&](Input::Pointer input) { part.input = std::move(input); });
+  });
+  if (taken) return;
+  part.starting = false;
+  if (taken.error().status != PSET_BAD_ARGUMENT) {
+    events_.emplace_back(Unfit{taken.error().message});
+    return;
+  }
+  output_.say(taken.error().message);
+  part.lacks_files = true;
+  events_.emplace_back(
+      RankExited{part.world.local[0].rank, kCannotExecute, part.wire_up.stage(0), false, {}, now});
 }
 
 void Crew::start_next_rank(Time now) {
   Part& part = *present_;
   // Not while there are events: one may say that the world is over.
-  if (!events_.empty() || part.stopped || part.held || !part.wire_up.is_ready() ||
-      (part.input && !part.input->is_ready()) || (keep_ && !keep_->is_ready()) ||
-      part.ranks.is_starting()) {
+  if (!events_.empty() || part.stopped || part.held || !part.is_ready() ||
+      (keep_ && !keep_->is_ready()) || part.ranks.is_starting()) {
     return;
   }
   const size_t position = part.ranks.size();
@@ -352,9 +381,12 @@ Result<> Crew::start_rank(size_t position) {
   if (!outlets) return tl::unexpected(outlets.error());
   Command command{.arguments = plan_.programs[rank.program].arguments,
                   .variables = variables_for(plan_, world, rank, present_->folder),
-                  .descriptors = {{1, outlets->output}, {2, outlets->errors}}};
+                  .descriptors = {{1, outlets->output}, {2, outlets->errors}},
+                  .folder = present_->working_folder};
+  if (!command.folder.empty()) command.variables["PWD"] = command.folder;
   if (keep_) command.variables.merge(keep_->variables_for(rank.rank));
-  if (rank.rank == reader_in(world, plan_)) command.descriptors[0] = present_->input->descriptor();
+  if (present_->input && rank.rank == reader_in(world, plan_))
+    command.descriptors[0] = present_->input->descriptor();
   return present_->wire_up.connect(position, command).and_then([&](const Descriptor& /*socket*/) {
     return present_->ranks.start(command, world.size());
   });
@@ -366,8 +398,7 @@ void Crew::count_delay(Time now) {
   const size_t answered = part.ranks.answered();
   const bool is_free =
       !part.held && !part.stopped && now < leased_until_ && part.kill_all_at == kNever;
-  const bool is_ready = part.wire_up.is_ready() && (!part.input || part.input->is_ready());
-  const bool waits = answered < part.ranks.size() || (part.starting && !is_ready) ||
+  const bool waits = answered < part.ranks.size() || (part.starting && !part.is_ready()) ||
                      (!part.starting && is_start_stuck(now));
   const size_t steps = answered + (part.input ? part.input->steps() : 0);
   const bool has_moved = std::exchange(part.steps, steps) != steps;
@@ -392,6 +423,7 @@ bool Crew::is_start_stuck(Time now) {
 
 // A wrapper may set the libraries' path itself, so there the loader must have missed one too.
 bool Crew::lacks_program_file() const {
+  if (present_->lacks_files) return true;
   if (!present_->has_failed_start) return false;
   if (present_->ranks.has_failed_exec()) return true;
   return std::ranges::any_of(present_->world.local, [&](const LocalRank& rank) {

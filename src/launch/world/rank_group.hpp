@@ -11,6 +11,7 @@
 #include "launch/policy/signal_requests.hpp"
 #include "launch/stdio/input_replay.hpp"
 #include "launch/stdio/output.hpp"
+#include "launch/stdio/world_files.hpp"
 #include "launch/world/departed_ranks.hpp"
 #include "launch/world/memory_checkpoints.hpp"
 #include "proctrack/process_tree.hpp"
@@ -83,7 +84,10 @@ class Crew {
     std::filesystem::path folder;
     Ranks ranks;
     WireUp wire_up;
-    std::unique_ptr<Input> input;
+    WorldFiles files;
+    Input::Pointer input;
+    std::string working_folder;  // empty for the launcher's
+    bool lacks_files = false;    // those of `files` could not be opened
     bool held = true;
     bool starting = true;  // more ranks are to be started
     bool stopped = false;
@@ -97,6 +101,10 @@ class Crew {
     std::vector<Ranks::Ended> exits;  // that are not yet reported
     bool has_failed_start = false;    // a rank has exited with 126 or 127
     bool is_awaited = false;          // see note_awaited()
+
+    [[nodiscard]] bool is_ready() const {
+      return wire_up.is_ready() && !files.is_opening() && (!input || input->is_ready());
+    }
   };
 
   [[nodiscard]] Result<Kit> make_kit();
@@ -106,7 +114,8 @@ class Crew {
   [[nodiscard]] Result<Kit> take_kit();
   [[nodiscard]] Result<> write_files(const World& world, const Descriptor& world_file,
                                      const std::filesystem::path& folder);
-  [[nodiscard]] Result<std::unique_ptr<Input>> open_input(const World& world) const;
+  [[nodiscard]] Result<Input::Pointer> open_shared_input(const World& world) const;
+  void take_files(Time now);
   [[nodiscard]] Ranks make_ranks(Kit& kit, const World& world);
   [[nodiscard]] bool awaits_commit(const Ranks::Ended& ended, Time now) const;
   void report(const Ranks::Ended& ended, Time now);
