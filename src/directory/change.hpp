@@ -158,6 +158,16 @@ struct CommitRow {
   PSET_FIELDS(kept, author, origin)
 };
 
+// A Swap has moved one world off a node, whose slots become spares for the other worlds.
+struct WorldSwapped {
+  std::string world;
+  NodeId node;
+  std::string reason;
+  std::vector<int64_t> crashes;
+  [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
+  PSET_FIELDS(world, node, reason, crashes)
+};
+
 // Its parts take effect together. It is a new epoch if it has any `sets`.
 struct Change {
   std::optional<Layout> layout;  // in the job's first entry
@@ -194,10 +204,15 @@ struct Change {
   std::vector<CommitRow> commits;  // in place of `kept`, each with the outcome at its position
   std::vector<NodesFenced> fenced;
   std::optional<FlushNote> flush;
+  std::vector<WorldTerms> worlds_started;  // but not the layout's
+  std::vector<EndWorld> worlds_ended;
+  std::string input_of;  // the world that gets `input`; entries from before log format 8 lack it
+  std::optional<WorldSwapped> swapped;
   PSET_FIELDS(layout, attached, departed, sets, met, outcomes, end, hold, drain, author, enlisted,
               kept, boots, families, origin, values_stay, emptied, delay, disbanded, input,
               released, ousted, surrendered, status, slots, in_memory, note, keepers, latecomers,
-              skip, leases_over, commits, fenced, flush)
+              skip, leases_over, commits, fenced, flush, worlds_started, worlds_ended, input_of,
+              swapped)
 };
 
 // The job's final status, if this change gives it.

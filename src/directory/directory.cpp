@@ -45,14 +45,13 @@ Result<> Directory::apply(Index index, Duration time, const Change& change) {
   note_losses(change, index);
   unfenced_.apply(index, change);
   auto repairs = open_repairs_.find_repairs(index, change, view_);
-  const bool may_outlive = world_.current && !world_.dispensable.empty();
-  const SetPointer world = may_outlive ? view_.find(world_.set.name) : nullptr;
-  return (change.layout ? apply_layout(*change.layout) : Result<>())
+  const std::map<std::string, SetPointer> world_sets = world_sets_in(change);
+  return (change.layout ? apply_layout(index, time, *change.layout) : Result<>())
       .and_then([&] { return apply_processes(change, time); })
       .and_then([&] { return apply_sets(change, index); })
       .map([&] { open_repairs_.apply(change, std::move(repairs), view_); })
       .map([&] { apply_values(change); })
-      .map([&] { apply_world(index, time, change, world); })
+      .and_then([&] { return apply_worlds(index, time, change, world_sets); })
       .and_then([&] { return apply_controls(change); });
 }
 
@@ -69,9 +68,11 @@ void Directory::note_losses(const Change& change, Index index) {
   }
 }
 
-Result<> Directory::apply_layout(const Layout& layout) {
+Result<> Directory::apply_layout(Index index, Duration time, const Layout& layout) {
   if (Result<> checked = check_layout(layout); !checked) return checked;
   layout_ = layout;
+  layout_.worlds = std::vector<WorldTerms>();
+  worlds_.declare(index, time, layout);
   layout_ranks_ = named_ranks(layout);
   layout_sets_made_ = 0;
   for (const LayoutSet& set : layout.sets) {
@@ -112,6 +113,7 @@ Result<> Directory::apply_enlisted(const Enlisted& enlisted, Duration time) {
     // Only the dead have successors, so no line of them is a circle.
     if (!processes_.departure(predecessor)) continue;
     faults_.succeeded(predecessor, spare);
+    worlds_.note_succession(predecessor, spare);
     if (!layout_.sets.empty()) successors_[predecessor] = spare;
   }
   return {};
@@ -191,57 +193,6 @@ void Directory::apply_values(const Change& change) {
     values_[kept->set.name] = {kept->value, kept->value, kept->set.version};
 }
 
-static Bitmap nodes_in(const Directory& directory, const SetPointer& set) {
-  Bitmap nodes;
-  for (const Slot slot : set->members.slots()) {
-    const auto record = is_vacant(slot) ? std::nullopt : directory.process(holder(slot));
-    if (record) nodes.set(record->node);
-  }
-  return nodes;
-}
-
-// A world begins without a vacancy, so any that it has is of a dispensable node.
-bool Directory::has_lost_only_finished(const SetPointer& before) const {
-  const SetPointer after = before ? view_.find(before->id.name) : nullptr;
-  if (!after || after->id == before->id) return false;
-  const Slots old_list = before->members.slots();
-  const Slots new_list = after->members.slots();
-  const auto is_harmless = [&](Slot old_slot, Slot new_slot) {
-    if (old_slot == new_slot || is_vacant(old_slot)) return true;
-    const std::optional<ProcessRecord> record = process(holder(old_slot));
-    return record && world_.dispensable.test(record->node);
-  };
-  return old_list != new_list && std::ranges::equal(old_list, new_list, is_harmless);
-}
-
-void Directory::apply_world(Index index, Duration time, const Change& change,
-                            const SetPointer& before) {
-  static const Family launchers = family_named(kLaunchersFamily);
-  const bool is_harmless = has_lost_only_finished(before);
-  world_.apply(time, change, is_harmless);
-  // A node that has only just come into the set runs none of the world's ranks.
-  if (is_harmless) {
-    world_.dispensable.merge(nodes_in(*this, view_.find(before->id.name)) -
-                             nodes_in(*this, before));
-  }
-  if (const auto kept = checkpoint_in(change); kept && kept->set.name == world_.set.name) {
-    checkpoint_ = {kept->value, time, index};
-    if (change.kept) on_disk_ = checkpoint_;
-  }
-  for (const Met& met : change.met) {
-    const SetPointer set = met.meeting == 1 ? view_.find(met.set.name) : nullptr;
-    if (!set || set->members.size() == 0) continue;
-    const ProcessId first = set->members.at(0);
-    if (family_of(first) == launchers) {
-      world_.begin(met.set, view_.all_meetings(met.set.name) - 1, time);
-    } else if (const auto record = process(first);
-               record && blocks_.runs(record->node, met.set.name)) {
-      world_.begin(met.set, world_.in_place ? world_.restarts + 1 : 0, time);
-      world_.in_place = true;
-    }
-  }
-}
-
 Result<> Directory::apply_controls(const Change& change) {
   if (change.end && !ended_) ended_ = change.end;
   if (change.status) job_status_.apply(*change.status);
@@ -250,14 +201,6 @@ Result<> Directory::apply_controls(const Change& change) {
   for (const auto& [node, count] : change.slots) {
     if (!layout_.sets.empty()) slot_counts_[node] = count;
   }
-  if (change.input) input_ = change.input;
-  if (change.in_memory && change.in_memory->follows(in_memory_)) {
-    in_memory_ = change.in_memory;
-    if (in_memory_->fate == MemoryCheckpoint::Fate::kLost) checkpoint_ = on_disk_;
-    if (in_memory_->fate == MemoryCheckpoint::Fate::kCommitted)
-      flush_.note_commit({in_memory_->id, in_memory_->ranks});
-  }
-  if (change.flush) flush_.apply(*change.flush, world_.set.version);
   for (const auto& [address, node] : change.keepers) keepers_[node] = address;
   if (!change.drain) return {};
   const Drain& drain = *change.drain;

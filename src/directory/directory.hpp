@@ -13,7 +13,7 @@
 #include "directory/process_table.hpp"
 #include "directory/unfenced_nodes.hpp"
 #include "directory/view.hpp"
-#include "directory/world_state.hpp"
+#include "directory/world_table.hpp"
 
 namespace pset {
 
@@ -60,10 +60,6 @@ class Directory {
   [[nodiscard]] const Bitmap& drained() const { return drained_; }
   // Those of them that a Swap has drained.
   [[nodiscard]] const Bitmap& suspects() const { return suspects_; }
-  [[nodiscard]] const WorldState& world() const { return world_; }
-  [[nodiscard]] const std::optional<WorldCheckpoint>& checkpoint() const { return checkpoint_; }
-  // The last of those that is not in memory. A snapshot from before log format 7 does not tell.
-  [[nodiscard]] const std::optional<WorldCheckpoint>& on_disk() const { return on_disk_; }
   // As processes are told. From then on no set changes, but the status may be provisional.
   [[nodiscard]] const std::optional<End>& ended() const { return ended_; }
   // The job's one status, after which its daemons go.
@@ -73,11 +69,6 @@ class Directory {
   [[nodiscard]] const JobStatus& job_status() const { return job_status_; }
   [[nodiscard]] const OpenRepairs& open_repairs() const { return open_repairs_; }
   [[nodiscard]] const UnfencedNodes& unfenced() const { return unfenced_; }
-  // Of what a launched world's rank 0 was last given to read; nothing if none had any input.
-  [[nodiscard]] const std::optional<InputMark>& input() const { return input_; }
-  // The last that was committed. It may have been lost since.
-  [[nodiscard]] const std::optional<MemoryCheckpoint>& in_memory() const { return in_memory_; }
-  [[nodiscard]] const FlushState& flush() const { return flush_; }
   // Each node's last DeclareKeeper.
   [[nodiscard]] const std::map<NodeId, Address>& keepers() const { return keepers_; }
   // As launchers have declared them. It is empty once the layout's sets all exist.
@@ -90,6 +81,34 @@ class Directory {
   // The same, if it was kept for that very version.
   [[nodiscard]] std::optional<int64_t> committed_value(const SetName& set) const;
 
+  // ---- Worlds: see world_table.hpp ----
+  [[nodiscard]] bool declares_worlds() const { return worlds_.is_declared(); }
+  // By name, the ended ones too.
+  [[nodiscard]] const std::map<std::string, WorldRecord>& worlds() const {
+    return worlds_.records();
+  }
+  // Null if there is none of that name.
+  [[nodiscard]] const WorldRecord* world(const std::string& name) const {
+    return worlds_.find(name);
+  }
+  // The declared world, not yet ended, in which the slot has a rank or has left one vacant.
+  [[nodiscard]] const WorldRecord* world_of(ProcessId slot) const { return worlds_.of(slot); }
+  // The unended worlds with a live slot on the node, by name. An undeclared one is on every node.
+  [[nodiscard]] std::vector<const WorldRecord*> worlds_on(NodeId node) const;
+  // The first to end with a status other than 0; null if none has.
+  [[nodiscard]] const WorldRecord* first_failed_world() const { return worlds_.first_failed(); }
+  [[nodiscard]] const WorldTable& world_table() const { return worlds_; }
+  // The world of a job that declares none. In any other job it is an empty record.
+  [[nodiscard]] const WorldRecord& only_world() const { return worlds_.only(); }
+  [[nodiscard]] const WorldState& world() const { return only_world().state; }
+  [[nodiscard]] const auto& checkpoint() const { return only_world().checkpoint; }
+  [[nodiscard]] const auto& on_disk() const { return only_world().on_disk; }
+  [[nodiscard]] const auto& input() const { return only_world().input; }
+  [[nodiscard]] const auto& in_memory() const { return only_world().in_memory; }
+  [[nodiscard]] const FlushState& flush() const { return only_world().flush; }
+  // Call it after decoding a snapshot, which may have its one world in the fields of log format 7.
+  void upgrade();
+
   // Any committed version, rebuilt from a bounded number of entries. PSET_NOT_YET if the version is
   // above the name's last, and PSET_NOT_FOUND if the name has never been used.
   using ReadBatch = History::ReadBatch;
@@ -99,7 +118,7 @@ class Directory {
   [[nodiscard]] const ProcessTable& processes() const { return processes_; }
   [[nodiscard]] const FaultMemory& faults() const { return faults_; }
   [[nodiscard]] const Blocks& blocks() const { return blocks_; }
-  // Without its sets, once they all exist.
+  // Without its worlds, and without its sets once they all exist.
   [[nodiscard]] const Layout& layout() const { return layout_; }
   // Ids up to this one are kept for the layout's ranks.
   [[nodiscard]] uint32_t layout_ranks() const { return layout_ranks_; }
@@ -120,7 +139,7 @@ class Directory {
     PSET_ALL_FIELDS(last, committed, committed_in)
   };
 
-  [[nodiscard]] Result<> apply_layout(const Layout& layout);
+  [[nodiscard]] Result<> apply_layout(Index index, Duration time, const Layout& layout);
   [[nodiscard]] Result<> apply_departed(const Departed& departed, Duration time);
   [[nodiscard]] Result<> apply_enlisted(const Enlisted& enlisted, Duration time);
   [[nodiscard]] Result<> apply_processes(const Change& change, Duration time);
@@ -128,9 +147,12 @@ class Directory {
   void note_losses(const Change& change, Index index);
   void note_last_members(const Change& change);
   void apply_values(const Change& change);
-  // Whether the world's set differs from `before`, and only in the ranks of dispensable nodes.
-  [[nodiscard]] bool has_lost_only_finished(const SetPointer& before) const;
-  void apply_world(Index index, Duration time, const Change& change, const SetPointer& before);
+  // The sets, as they are now, of the worlds to which the change gives a new version.
+  [[nodiscard]] std::map<std::string, SetPointer> world_sets_in(const Change& change) const;
+  [[nodiscard]] Result<> apply_worlds(Index index, Duration time, const Change& change,
+                                      const std::map<std::string, SetPointer>& before);
+  void apply_world_version(WorldRecord& world, const SetPointer& before);
+  void apply_world_meeting(Index index, Duration time, const Met& met);
   [[nodiscard]] Result<> apply_controls(const Change& change);
 
   View view_;
@@ -157,21 +179,22 @@ class Directory {
   std::map<std::string, Emptied> emptied_;
   std::optional<Disbanded> disbanded_;
   RunTable<uint32_t> outlived_sets_;  // 1 for the last members of deleted sets
-  std::optional<InputMark> input_;
+  std::optional<InputMark> input_;    // only for upgrade()
   std::map<std::string, Family> layout_families_;
   JobStatus job_status_;
   std::map<NodeId, uint32_t> slot_counts_;
   Blocks blocks_;
-  std::optional<MemoryCheckpoint> in_memory_;
+  std::optional<MemoryCheckpoint> in_memory_;  // only for upgrade()
   Bitmap suspects_;
-  WorldState world_;
-  std::optional<WorldCheckpoint> checkpoint_;
-  std::optional<WorldCheckpoint> on_disk_;
+  WorldState world_;                           // only for upgrade()
+  std::optional<WorldCheckpoint> checkpoint_;  // only for upgrade()
+  std::optional<WorldCheckpoint> on_disk_;     // only for upgrade()
   std::map<NodeId, Address> keepers_;
   OpenRepairs open_repairs_;
   RunTable<uint32_t> latecomers_;  // 1 for each
   UnfencedNodes unfenced_;
-  FlushState flush_;
+  FlushState flush_;  // only for upgrade()
+  WorldTable worlds_;
 
  public:
   // Snapshots store it in this form, so add members only at the end.
@@ -180,7 +203,7 @@ class Directory {
                   last_outcome_, last_hold_, held_, drained_, ended_, layout_names_, emptied_,
                   disbanded_, outlived_sets_, input_, layout_families_, job_status_, slot_counts_,
                   blocks_, in_memory_, suspects_, world_, checkpoint_, on_disk_, keepers_,
-                  open_repairs_, latecomers_, unfenced_, flush_)
+                  open_repairs_, latecomers_, unfenced_, flush_, worlds_)
 };
 
 }  // namespace pset

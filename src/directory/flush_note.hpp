@@ -136,8 +136,9 @@ struct FlushNote {
   std::variant<FlushBegun, ShareClaimed, ShareRenewed, ShareWritten, ShareGivenUp, FlushFailed,
                FlushCommitted, ResumeChosen, ResumeRead, Resumed, Rejection>
       what;
-  NodeId node;  // the coordinator fills this in
-  PSET_FIELDS(serial, what, node)
+  NodeId node;        // the coordinator fills this in
+  std::string world;  // its name; a job that declares no worlds needs none
+  PSET_FIELDS(serial, what, node, world)
 };
 
 }  // namespace pset

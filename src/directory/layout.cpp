@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "directory/id_set.hpp"
+#include "directory/layout_worlds.hpp"
 #include "directory/limits.hpp"
 
 namespace pset {
@@ -122,7 +123,7 @@ std::optional<LayoutFault> first_fault(const Layout& layout, bool stored) {
   for (size_t position = 0; position < layout.sets.size(); ++position) {
     if (auto fault = checker.check(layout.sets[position], position)) return fault;
   }
-  return std::nullopt;
+  return find_world_fault(layout);
 }
 
 }  // namespace
@@ -178,6 +179,11 @@ std::optional<LayoutFault> find_fault(const Layout& layout) { return first_fault
 Result<> check_layout(const Layout& layout) {
   const std::optional<LayoutFault> fault = first_fault(layout, true);
   if (!fault) return {};
+  if (fault->world) {
+    return fail(PSET_BAD_ARGUMENT, "world {:?}: {}: {}",
+                layout.worlds[*fault->world].set.substr(0, PSET_MAX_NAME), fault->key,
+                fault->message);
+  }
   if (!fault->set) return fail(PSET_BAD_ARGUMENT, "{}: {}", fault->key, fault->message);
   return fail(PSET_BAD_ARGUMENT, "set {:?}: {}: {}",
               layout.sets[*fault->set].name.substr(0, PSET_MAX_NAME), fault->key, fault->message);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/runs.hpp"
+#include "directory/world_terms.hpp"
 
 namespace pset {
 
@@ -25,7 +26,14 @@ struct Layout {
   Duration startup_limit = std::chrono::seconds(60);  // counted from the first attach
   // Members who have not come to a meeting so long after it opened are replaced; 0 for never.
   Duration meeting_limit{};
-  PSET_FIELDS(sets, spares, startup_limit, meeting_limit)
+  std::vector<WorldTerms> worlds;  // each names one of the sets
+  JobEnd end = JobEnd::kAfterWorlds;
+
+  // A job that does not has at most one world, whose end is the job's.
+  [[nodiscard]] bool declares_worlds() const {
+    return !worlds.empty() || end == JobEnd::kOnRequest;
+  }
+  PSET_FIELDS(sets, spares, startup_limit, meeting_limit, worlds, end)
 };
 
 // Names the first thing wrong with it.
@@ -50,6 +58,7 @@ struct LayoutFault {
   std::optional<size_t> set;  // a position in Layout::sets
   std::string_view key;       // as in the layout file
   std::string message;
+  std::optional<size_t> world;  // a position in Layout::worlds, if the fault is there
 };
 // Unlike check_layout, which stored layouts must pass, it also checks the UnionLoad.
 [[nodiscard]] std::optional<LayoutFault> find_fault(const Layout& layout);

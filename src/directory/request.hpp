@@ -8,6 +8,7 @@
 #include "base/bitmap.hpp"
 #include "base/runs.hpp"
 #include "directory/flush_note.hpp"
+#include "directory/world_terms.hpp"
 
 namespace pset {
 
@@ -155,11 +156,13 @@ struct Drain {
   Bitmap others;       // more nodes; it may hold `node` too
   std::string reason;  // only if pset itself drains or frees a suspect: see Swap
   // It fails with PSET_SUPERSEDED if that world is over, or the checkpoint would not fit the next.
+  // In a job that declares worlds, only that world's members are replaced.
   std::optional<AfterCommit> after;
   std::vector<int64_t> crashes;  // as in Swap
+  std::string crashes_of;        // their world's name; entries from before log format 8 lack it
   // `node` must be below kMaxNodes.
   [[nodiscard]] Bitmap nodes() const;
-  PSET_FIELDS(node, drained, forced, others, reason, after, crashes)
+  PSET_FIELDS(node, drained, forced, others, reason, after, crashes, crashes_of)
 };
 
 // Keeps a value, such as the number of a complete checkpoint, for the meetings on this name at
@@ -192,7 +195,7 @@ struct MemoryCheckpoint {
   std::string why;  // it was dropped or lost
   Index sealed_at;  // the log's last entry when rank 0 sealed it; if unknown, the commit's own
 
-  // Whether it takes the other's place as the job's last. A repeated or late request does not.
+  // Whether it takes the other's place as its world's last. A repeated or late request does not.
   [[nodiscard]] bool follows(const std::optional<MemoryCheckpoint>& last) const {
     return fate != Fate::kDropped && (!last || std::tie(id, fate) > std::tie(last->id, last->fate));
   }
@@ -334,12 +337,32 @@ struct WorldNote {
 
 // A launcher suspects its own node, and asks for its drain. A suspect is freed when the world has
 // no other spare. It fails like a WorldNote, or with PSET_CONFLICT if the node must stay.
+// In a job that declares worlds, one world's suspicion moves only that world: see WorldSwapped.
 struct Swap {
   SetName world;
   std::string reason;
   // The packed endings that its launcher has counted. No other launcher may have seen them.
   std::vector<int64_t> crashes;
-  PSET_FIELDS(world, reason, crashes)
+  bool of_node = false;  // the fault is the node's own, as when its health check has failed
+  PSET_FIELDS(world, reason, crashes, of_node)
+};
+
+// Declares a world, and makes its set from spare slots. It fails with PSET_CONFLICT only if too few
+// are spare, so such a request may be tried again.
+struct StartWorld {
+  WorldTerms terms;
+  uint32_t ranks = 0;
+  uint32_t leave_spares = 0;  // so many usable slots must stay spare
+  PSET_FIELDS(terms, ranks, leave_spares)
+};
+
+// Ends a declared world, deletes its set and frees its slots. A launcher names the last version
+// that has met, or gets PSET_SUPERSEDED, and may repeat itself. An operator names version 0, and
+// gets PSET_CONFLICT if the world has ended already.
+struct EndWorld {
+  SetName world;
+  End end;  // only its status and reason count
+  PSET_FIELDS(world, end)
 };
 
 // Applied at most once. The sender may repeat it until it sees an Outcome with its id in the log,
@@ -352,7 +375,7 @@ struct Request {
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
                Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint, WorldNote, Swap,
-               DeclareKeeper, NodesFenced, FlushNote>
+               DeclareKeeper, NodesFenced, FlushNote, StartWorld, EndWorld>
       action;
   Epoch seen;  // with an End or a Supervision: the newest that its sender had been given
   PSET_FIELDS(id, base, node, author, action, seen)

@@ -49,41 +49,40 @@ void WorldState::begin(const SetName& next, uint64_t worlds_before, Duration tim
            .handed = std::move(handed)};
 }
 
-void WorldState::apply(Duration time, const Change& change, bool is_harmless) {
-  const auto note_progress = [&](const ProgressSeen& seen) {
-    // The two times may be of different coordinators' clocks.
-    const Duration known = quiet + std::max(time - std::exchange(reported_at, time), Duration());
-    const Duration age = seen.quiet + seen.paused;
-    const bool is_first = reports++ == 0;
-    quiet = is_first ? seen.quiet : std::min(seen.quiet, known);
-    paused = (is_first ? age : std::min(age, known + paused)) - quiet;
-  };
+void WorldState::note_progress(Duration time, const ProgressSeen& seen) {
+  // The two times may be of different coordinators' clocks.
+  const Duration known = quiet + std::max(time - std::exchange(reported_at, time), Duration());
+  const Duration age = seen.quiet + seen.paused;
+  const bool is_first = reports++ == 0;
+  quiet = is_first ? seen.quiet : std::min(seen.quiet, known);
+  paused = (is_first ? age : std::min(age, known + paused)) - quiet;
+}
+
+void WorldState::apply(Duration time, const WorldNote& note) {
   const auto note_end = [&](const RanksEnded& ended) {
     if (ended.how == RanksEnded::How::kUnfinished) current = lacks_nodes = false;
-    if (ended.how >= RanksEnded::How::kFinished) finished.set(change.note->node);
-    if (ended.how == RanksEnded::How::kDispensable) dispensable.set(change.note->node);
+    if (ended.how >= RanksEnded::How::kFinished) finished.set(note.node);
+    if (ended.how == RanksEnded::How::kDispensable) dispensable.set(note.node);
   };
-  if (const auto kept = checkpoint_in(change); kept && kept->set == set) note_progress({});
-  if (change.drain && !change.drain->crashes.empty())
-    handed = {restarts + 1, change.drain->crashes};
-  for (const Met& met : change.met) has_finished = has_finished || met.set == set;
-  if (change.note) {
-    std::visit(Overloaded{note_progress, note_end,
-                          [&](const InitAwaited&) { in_init.set(change.note->node); },
-                          [&](const HangSeen&) { hung = true; },
-                          [&](const HangInspected&) { inspected.set(change.note->node); },
-                          [&](const RestartAsked&) { restart_asked = true; },
-                          [&](const SignalAsked& asked) {
-                            add_signal(signals, asked);
-                            ++signal_count;
-                          }},
-               change.note->what);
-  }
-  for (const SetChange& changed : change.sets) {
-    if (changed.set.name != set.name) continue;
-    current = current && is_harmless;
-    lacks_nodes = current;
-  }
+  std::visit(Overloaded{[&](const ProgressSeen& seen) { note_progress(time, seen); }, note_end,
+                        [&](const InitAwaited&) { in_init.set(note.node); },
+                        [&](const HangSeen&) { hung = true; },
+                        [&](const HangInspected&) { inspected.set(note.node); },
+                        [&](const RestartAsked&) { restart_asked = true; },
+                        [&](const SignalAsked& asked) {
+                          add_signal(signals, asked);
+                          ++signal_count;
+                        }},
+             note.what);
+}
+
+void WorldState::note_version(bool is_harmless) {
+  current = current && is_harmless;
+  lacks_nodes = current;
+}
+
+void WorldState::hand_over(const std::vector<int64_t>& crashes) {
+  if (!crashes.empty()) handed = {restarts + 1, crashes};
 }
 
 }  // namespace pset

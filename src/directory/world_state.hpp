@@ -1,4 +1,4 @@
-// What the log says of the MPI world that launchers run. Daemons show it to their launchers, which
+// What the log says of one attempt of a world. Daemons show it to their launchers, which
 // so agree on its progress, its hang and what operators ask of it.
 #pragma once
 
@@ -44,8 +44,12 @@ struct WorldState {
   [[nodiscard]] bool is_winding_down() const;
   // Another world has met.
   void begin(const SetName& next, uint64_t worlds_before, Duration time);
-  // `is_harmless` says that the change's version of our set replaces only dispensable nodes' ranks.
-  void apply(Duration time, const Change& change, bool is_harmless);
+  void note_progress(Duration time, const ProgressSeen& seen);
+  void apply(Duration time, const WorldNote& note);
+  // The set has a new version, which `is_harmless` if it replaces only dispensable nodes' ranks.
+  void note_version(bool is_harmless);
+  // Keeps a swapped-out launcher's crashes for the next attempt.
+  void hand_over(const std::vector<int64_t>& crashes);
   PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
               restart_asked, signal_count, signals, paused, in_place, earlier_signal_count,
               earlier_signals, handed, in_init, finished, dispensable, lacks_nodes, has_finished)
@@ -54,7 +58,7 @@ struct WorldState {
 // The checkpoint that the change commits, on disk or in memory.
 [[nodiscard]] std::optional<Keep> checkpoint_in(const Change& change);
 
-// The last that any world has committed.
+// The last checkpoint that any attempt of a world has committed.
 struct WorldCheckpoint {
   int64_t value = 0;
   Duration time{};

@@ -20,6 +20,7 @@ bool is_upheaval(const Change& change) {
 
 Result<AppliedState> state_of(const Snapshot& snapshot) {
   Result<AppliedState> state = decode<AppliedState>(snapshot.state);
+  if (state) state->directory.upgrade();
   if (state) return state;
   return fail(PSET_SYSTEM_ERROR, "can't use the snapshot at entry {}: {}", snapshot.index.value,
               state.error().message);

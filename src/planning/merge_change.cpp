@@ -18,6 +18,10 @@ void merge_field(ProcessId& process, ProcessId& later) {
   if (later != ProcessId()) process = later;
 }
 
+void merge_field(std::string& name, std::string& later) {
+  if (!later.empty()) name = std::move(later);
+}
+
 void merge_field(std::vector<Departed>& groups, std::vector<Departed>& more) {
   for (Departed& departed : more) {
     auto group = std::ranges::find(groups, departed.cause, &Departed::cause);

@@ -429,6 +429,14 @@ class Server {
     return {};
   }
 
+  static Result<> carry_out(const Request& /*request*/, const StartWorld& /*start*/) {
+    return fail(PSET_BAD_ARGUMENT, "this job has one world at most");
+  }
+
+  static Result<> carry_out(const Request& /*request*/, const EndWorld& /*end*/) {
+    return fail(PSET_BAD_ARGUMENT, "this job has one world at most");
+  }
+
   PlannerState& state_;
   const Directory& directory_;
   const Planner::Moment& moment_;

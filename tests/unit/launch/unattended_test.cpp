@@ -83,8 +83,8 @@ TEST(HangClock, AHundredBusyNodesLogTwoReportsForEachLimit) {
 
 TEST(WorldState, KeepsTheNewestProgressAndTheLeastRunningTime) {
   WorldState state;
-  state.apply(0s, {.note = WorldNote{{}, ProgressSeen{.quiet = 30s, .paused = 5s}}}, false);
-  state.apply(1s, {.note = WorldNote{{}, ProgressSeen{.quiet = 34s}}}, false);
+  state.apply(0s, WorldNote{{}, ProgressSeen{.quiet = 30s, .paused = 5s}});
+  state.apply(1s, WorldNote{{}, ProgressSeen{.quiet = 34s}});
   EXPECT_EQ(state.quiet, 31s);
   EXPECT_EQ(state.paused, 3s);
 }
