@@ -4,9 +4,10 @@ namespace pset {
 
 void JobStatus::apply(const StatusChange& change) {
   if (change.stake) {
-    const auto [node, stake] = *change.stake;
+    const auto [node, stake, only_flushes] = *change.stake;
     stake != Stake::kNone ? awaited_.set(node) : awaited_.clear(node);
     stake == Stake::kResults ? with_results_.set(node) : with_results_.clear(node);
+    only_flushes ? flushing_.set(node) : flushing_.clear(node);
     supervised_.set(node);
     outdated_.clear(node);
   }

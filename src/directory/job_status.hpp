@@ -20,8 +20,9 @@ constexpr int kResultsLost = EX_IOERR;
 struct NodeStake {
   NodeId node;
   Stake stake = Stake::kNone;
+  bool only_flushes = false;  // as in Supervision
   [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
-  PSET_FIELDS(node, stake)
+  PSET_FIELDS(node, stake, only_flushes)
 };
 
 // The caller of pset_end.
@@ -59,6 +60,8 @@ class JobStatus {
   [[nodiscard]] const Bitmap& awaited() const { return awaited_; }
   // Those of them on which a member has left since their last report.
   [[nodiscard]] const Bitmap& outdated() const { return outdated_; }
+  // Those of them whose results are safe, and that stay only for the last flush.
+  [[nodiscard]] const Bitmap& flushing() const { return flushing_; }
   // Never kMembers: a daemon logs that as kRanks, for as long as it holds.
   [[nodiscard]] Stake stake_of(NodeId node) const;
   // The first that was reported. It takes the place of an end with status 0.
@@ -79,10 +82,11 @@ class JobStatus {
   Bitmap supervised_;
   Epoch last_enlistment_;
   Bitmap outdated_;
+  Bitmap flushing_;
 
  public:
   PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_, caller_, supervised_,
-                  last_enlistment_, outdated_)
+                  last_enlistment_, outdated_, flushing_)
 };
 
 }  // namespace pset

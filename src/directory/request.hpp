@@ -131,7 +131,8 @@ struct Supervision {
   std::optional<End> loss;
   std::vector<RankExit> exits;
   Runs finished;  // the processes of tasks that have exited with 0
-  PSET_FIELDS(stake, died, loss, exits, finished)
+  bool only_flushes = false;  // the stake is only a launcher's part in the last flush
+  PSET_FIELDS(stake, died, loss, exits, finished, only_flushes)
 };
 
 // Stops or resumes evictions for silence.
