@@ -24,6 +24,7 @@ struct Settings {
   // For how long a node may stay out of reach after an outage has ended: see base/arp.hpp. The
   // job's founder chooses it if the user has not. Logs from before format 7 lack it.
   std::optional<Duration> arp_wait;
+  int64_t ends_at = 0;  // when the allocation ends, in seconds since 1970; 0 if that is unknown
 
   // Short enough that an outage within the ride-through is mended within the node timeout.
   [[nodiscard]] static constexpr Duration longest_election_timeout(Duration node_timeout) {
@@ -61,7 +62,7 @@ struct Settings {
   // A beat or its reply that is this late is reason to probe.
   [[nodiscard]] Duration doubt_delay() const { return beat_interval() / 4; }
   PSET_FIELDS(node_timeout, process_timeout, election_timeout, burst_quiet, burst_limit, fanout,
-              retire_after, arp_wait)
+              retire_after, arp_wait, ends_at)
 };
 
 struct Host {

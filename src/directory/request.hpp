@@ -130,7 +130,7 @@ struct Supervision {
   bool died = false;  // one went without a report
   std::optional<End> loss;
   std::vector<RankExit> exits;
-  Runs finished;  // the processes of tasks that have exited with 0
+  Runs finished;              // the processes of tasks that have exited with 0
   bool only_flushes = false;  // the stake is only a launcher's part in the last flush
   PSET_FIELDS(stake, died, loss, exits, finished, only_flushes)
 };
@@ -295,9 +295,12 @@ struct HangSeen {
 // The node's --on-hang commands have ended.
 struct HangInspected {};
 
+enum class RestartCause : uint8_t { kCommand, kRejection, kLostFiles };
+
 struct RestartAsked {
   std::string reason;
-  PSET_FIELDS(reason)
+  RestartCause cause = RestartCause::kCommand;
+  PSET_FIELDS(reason, cause)
 };
 
 struct SignalAsked {

@@ -68,7 +68,9 @@ void WorldState::apply(Duration time, const WorldNote& note) {
                         [&](const InitAwaited&) { in_init.set(note.node); },
                         [&](const HangSeen&) { hung = true; },
                         [&](const HangInspected&) { inspected.set(note.node); },
-                        [&](const RestartAsked&) { restart_asked = true; },
+                        [&](const RestartAsked& asked) {
+                          if (!std::exchange(restart_asked, true)) restart_cause = asked.cause;
+                        },
                         [&](const SignalAsked& asked) {
                           add_signal(signals, asked);
                           ++signal_count;

@@ -323,7 +323,8 @@ Result<> Runner::make_homes(std::optional<CheckpointId> last) const {
 
 // No rank could seal any more, and other nodes' files have lost a copy. A new world mends both.
 void Runner::watch_homes() const {
-  const WorldNote note{set_, RestartAsked{"a node's files in /dev/shm were removed"}};
+  const WorldNote note{
+      set_, RestartAsked{"a node's files in /dev/shm were removed", RestartCause::kLostFiles}};
   while (threads_.pause()) {
     if (access(homes_.c_str(), F_OK) == 0 || errno != ENOENT) continue;
     if (admin::call(settings_.dir, admin::Submit{note}, kCallLimit)) return;

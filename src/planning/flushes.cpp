@@ -16,7 +16,8 @@ Change change_for(const FlushNote& note, const Rejection& rejection, const Direc
   std::string why = fmt::format("checkpoints from {} on are rejected", rejection.from.value_or(0));
   if (!rejection.reason.empty()) why += ": " + rejection.reason;
   why.resize(std::min(why.size(), kMaxReasonBytes));
-  Change change{.note = WorldNote{world, RestartAsked{why}}, .flush = note};
+  Change change{.note = WorldNote{world, RestartAsked{why, RestartCause::kRejection}},
+                .flush = note};
   if (const std::optional<MemoryCheckpoint>& last = directory.in_memory();
       last && last->fate == MemoryCheckpoint::Fate::kCommitted &&
       last->id.number >= rejection.from) {

@@ -33,7 +33,7 @@ struct Ending {
     kDisconnected,  // MPI aborted the rank, since a connection of its had broken
     kStoppedFirst,  // the world hung, and this rank's last pset_progress() is the oldest
     kHung,          // the world hung, and no rank had called that
-    kRestarted,     // by `pset restart`
+    kRestarted,     // on request; its status is 1 + the RestartCause
     kNoInput,       // rank 0 can't be given what earlier worlds have read
     kStuck,         // in place, the rank did not come to rebuild
     kPortTaken      // another program had PSET_ROOT_PORT

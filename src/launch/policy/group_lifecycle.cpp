@@ -36,11 +36,17 @@ bool may_answer_signal(const Ending& ending) {
          (ending.kind == Kind::kExited && ending.status == EX_TEMPFAIL);
 }
 
+const char* describe(RestartCause cause) {
+  return cause == RestartCause::kRejection   ? "checkpoints were rejected"
+         : cause == RestartCause::kLostFiles ? "a node's files in /dev/shm were removed"
+                                             : "pset restart asked for it";
+}
+
 std::string cause_of(const Met& met, bool same_shape) {
   if (!met.lost.empty()) return name_losses(met.lost);
   if (!same_shape) return "its members have changed";
   if (met.least.kind == Kind::kOutOfTouch) return "a node was out of touch";
-  if (met.least.kind == Kind::kRestarted) return "pset restart asked for it";
+  if (met.least.kind == Kind::kRestarted) return describe(RestartCause(met.least.status - 1));
   if (met.least.names_a_rank()) return met.least.explain(met.culprit);
   return "it has a new version";
 }

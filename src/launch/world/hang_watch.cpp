@@ -35,7 +35,8 @@ std::vector<RankFailed> Watchdog::serve(Time now, const SupervisorLink& daemon, 
   hooks_.clear();
   if (!plan_.in_place) {
     over_ = true;
-    return {state.hung ? blame(now) : RankFailed{Ending::Kind::kRestarted}};
+    const int cause = static_cast<int>(state.restart_cause);
+    return {state.hung ? blame(now) : RankFailed{Ending::Kind::kRestarted, 0, 1 + cause}};
   }
   if (world_.is_local(0) && !request_.is_out())
     submit(request_, plan_.dir, {WorldNote{state.set, RestartAsked{kRestartAfterHang}}});
