@@ -19,6 +19,13 @@ struct LayoutSet {
   PSET_FIELDS(name, ranks, parents, repair, family)
 };
 
+// A world that an earlier run has finished. The job knows it as ended, and gives it no set.
+struct FinishedWorld {
+  WorldTerms terms;
+  uint32_t ranks = 0;
+  PSET_FIELDS(terms, ranks)
+};
+
 // The first process to attach as rank r gets the id r + 1, so these sets stay a few runs long.
 struct Layout {
   std::vector<LayoutSet> sets;
@@ -28,12 +35,13 @@ struct Layout {
   Duration meeting_limit{};
   std::vector<WorldTerms> worlds;  // each names one of the sets
   JobEnd end = JobEnd::kAfterWorlds;
+  std::vector<FinishedWorld> finished;  // only from `pset init --after`
 
   // A job that does not has at most one world, whose end is the job's.
   [[nodiscard]] bool declares_worlds() const {
-    return !worlds.empty() || end == JobEnd::kOnRequest;
+    return !worlds.empty() || !finished.empty() || end == JobEnd::kOnRequest;
   }
-  PSET_FIELDS(sets, spares, startup_limit, meeting_limit, worlds, end)
+  PSET_FIELDS(sets, spares, startup_limit, meeting_limit, worlds, end, finished)
 };
 
 // Names the first thing wrong with it.

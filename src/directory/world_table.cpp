@@ -40,6 +40,11 @@ const WorldRecord& WorldTable::meant_by(const std::string& name) const {
 void WorldTable::declare(Index index, Duration time, const Layout& layout) {
   is_declared_ = layout.declares_worlds();
   if (!is_declared_) return;
+  for (const auto& [terms, ranks] : layout.finished) {
+    if (!start(index, time, terms)) continue;
+    records_[terms.set].ranks = ranks;
+    std::ignore = end(index, time, {{terms.set}, {0, "it had finished in an earlier run"}});
+  }
   const LayoutSets sets(layout);
   for (const WorldTerms& terms : layout.worlds) {
     if (!start(index, time, terms)) continue;
