@@ -8,6 +8,7 @@
 #include "base/bitmap.hpp"
 #include "base/runs.hpp"
 #include "directory/flush_note.hpp"
+#include "directory/node_speeds.hpp"
 #include "directory/world_terms.hpp"
 
 namespace pset {
@@ -332,7 +333,7 @@ struct RanksEnded {
 struct WorldNote {
   SetName world;
   std::variant<ProgressSeen, HangSeen, HangInspected, RestartAsked, SignalAsked, InitAwaited,
-               RanksEnded>
+               RanksEnded, SpeedNote>
       what;
   NodeId node;  // the coordinator fills this in
   [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }

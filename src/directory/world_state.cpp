@@ -66,6 +66,7 @@ void WorldState::apply(Duration time, const WorldNote& note) {
   };
   std::visit(Overloaded{[&](const ProgressSeen& seen) { note_progress(time, seen); }, note_end,
                         [&](const InitAwaited&) { in_init.set(note.node); },
+                        [&](const SpeedNote& seen) { speeds.apply(time, note.node, seen); },
                         [&](const HangSeen&) { hung = true; },
                         [&](const HangInspected&) { inspected.set(note.node); },
                         [&](const RestartAsked& asked) {

@@ -40,6 +40,7 @@ struct WorldState {
   bool lacks_nodes = false;
   bool has_finished = false;  // its launchers have met again, which they do only to say so
   RestartCause restart_cause = RestartCause::kCommand;  // of the first RestartAsked
+  NodeSpeeds speeds;
 
   // A launcher is leaving at a signal, and has asked for SIGTERM for all of the world's ranks.
   [[nodiscard]] bool is_winding_down() const;
@@ -54,7 +55,7 @@ struct WorldState {
   PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
               restart_asked, signal_count, signals, paused, in_place, earlier_signal_count,
               earlier_signals, handed, in_init, finished, dispensable, lacks_nodes, has_finished,
-              restart_cause)
+              restart_cause, speeds)
 };
 
 // The checkpoint that the change commits, on disk or in memory.
