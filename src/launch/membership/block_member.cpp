@@ -19,9 +19,9 @@ uint32_t declared_size(uint32_t layout_ranks) {
 
 }  // namespace
 
-InPlace::InPlace(const Plan& plan, std::deque<Event>& events, Output& output,
+InPlace::InPlace(const Plan& plan, JobObserver& job, std::deque<Event>& events, Output& output,
                  SupervisorLink& supervision, const Leavers& leavers)
-    : Membership(plan, events),
+    : Membership(plan, job, events),
       output_(output),
       supervision_(supervision),
       leavers_(leavers),
@@ -36,14 +36,13 @@ InPlace::InPlace(const Plan& plan, std::deque<Event>& events, Output& output,
   plan.board->signal_spread_ms = in_ms(plan.policy.signal_spread());
 }
 
-Result<> InPlace::begin(const pset_view* /*first*/) {
+void InPlace::open() {
+  Membership::open();
   read_log();  // from here on the observer keeps the changes
-  return {};
 }
 
 void InPlace::serve(Time now) {
-  pset_acknowledge(observer_.get());
-  serve_observer(now);
+  serve_calls();
   ask_for_block();
   proxies_.remove_if([this](Proxy& proxy) { return serve(proxy); });
   read_log();
@@ -76,7 +75,7 @@ void InPlace::look_for_latecomers(Time now) {
 }
 
 void InPlace::look_for_dead_end(Time now) {
-  if (over_ || now < next_look_) return;
+  if (job_.is_over() || now < next_look_) return;
   const View view = observer_->link->read_lease().view;
   if (!dead_ends_.is_near(view)) return;
   next_look_ = now + 3 * kTickInterval;
@@ -86,7 +85,7 @@ void InPlace::look_for_dead_end(Time now) {
   if (!status || since.index < status->applied) return;
   if (const std::optional<End> end = dead_ends_.judge(now, since.view, *status)) {
     next_look_ = kNever;
-    end_job(*end);
+    end_world(*end);
   }
 }
 
@@ -203,7 +202,7 @@ std::vector<Event> InPlace::interpret(Event event) {
               ask_for_block();
             },
             [&](InPlaceMachine::StartBlock& block) { events.push_back(start(block.numbers)); },
-            [&](EndJob& job) { end_job(job.end); },
+            [&](EndJob& job) { end_world(job.end); },
             [&](InPlaceMachine::Loss& loss) { supervision_.note_loss(loss.end); },
             [&](InPlaceMachine::LeaveFor rank) { leave_for(rank.number); },
             [&](Say& say) { output_.say(say.text); },

@@ -4,7 +4,7 @@
 
 #include "client/submissions.hpp"
 #include "launch/membership/block_lease.hpp"
-#include "launch/membership/job_observer.hpp"
+#include "launch/membership/membership.hpp"
 #include "launch/policy/in_place_absence.hpp"
 #include "launch/policy/in_place_end.hpp"
 #include "launch/policy/in_place_recovery.hpp"
@@ -17,9 +17,10 @@ namespace pset::launch {
 
 class InPlace : public Membership {
  public:
-  InPlace(const Plan& plan, std::deque<Event>& events, Output& output, SupervisorLink& supervision,
-          const Leavers& leavers);
+  InPlace(const Plan& plan, JobObserver& job, std::deque<Event>& events, Output& output,
+          SupervisorLink& supervision, const Leavers& leavers);
 
+  void open() override;
   void serve(Time now) override;
   [[nodiscard]] std::vector<Event> interpret(Event event) override;
   [[nodiscard]] Lease lease() override;
@@ -36,7 +37,6 @@ class InPlace : public Membership {
     bool attached = false;
   };
 
-  [[nodiscard]] Result<> begin(const pset_view* first) override;
   void follow(const pset_view& view) override;
   [[nodiscard]] bool is_current(const pset_view& latest) override;
 

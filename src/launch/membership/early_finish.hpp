@@ -7,7 +7,7 @@
 // the world in the log, and everybody comes to that meeting.
 #pragma once
 
-#include "launch/membership/job_observer.hpp"
+#include "launch/membership/membership.hpp"
 #include "local/supervision_client.hpp"
 
 namespace pset::launch {

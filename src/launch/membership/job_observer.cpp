@@ -11,12 +11,13 @@ constexpr int64_t kWatchMs = 500;
 
 }  // namespace
 
-Result<> Membership::open() {
+Result<> JobObserver::open() {
   const pset_options options{.directory = plan_.dir.c_str(), .role = PSET_ROLE_OBSERVER};
+  pset_process* process = nullptr;
   pset_request* request = nullptr;
   pset_status status = pset_attach_start(&options, plan_.patience / std::chrono::milliseconds(1),
-                                         &speaker_, &request);
-  observer_.reset(speaker_);
+                                         &process, &request);
+  process_.reset(process);
   OwnedResult attached;
   if (status == PSET_OK) status = pset_finish(request, &attached);
   if (status == PSET_ENDED) {
@@ -24,58 +25,66 @@ Result<> Membership::open() {
     return {};
   }
   if (status != PSET_OK) return fail(status, "{}", pset_error_message());
-  OwnedResult first;
-  if (pset_wait(speaker_, 0, &first) == PSET_OK) follow(*first.view);
-  return begin(first.view);
+  last_ = std::make_unique<OwnedResult>();
+  std::ignore = pset_wait(process, 0, last_.get());
+  return {};
 }
 
-void Membership::serve_observer(Time now) {
-  if (over_) return;
-  pset_process* observer = observer_.get();
+void JobObserver::serve(Time now) {
+  if (is_over_) return;
+  pset_process* observer = process_.get();
   pset_status status = PSET_OK;
   while (status == PSET_OK) {
-    OwnedResult result;
-    status = advance(watch_, result,
+    auto result = std::make_unique<OwnedResult>();
+    status = advance(watch_, *result,
                      [&](pset_request** out) { return pset_wait_start(observer, kWatchMs, out); });
-    if (status == PSET_OK) follow(*result.view);
-    if (status != PSET_OK) report_failure(status, result);
-    if (status != PSET_PENDING) daemon_gone_ = status == PSET_UNREACHABLE;
+    if (status == PSET_OK) {
+      last_ = std::move(result);
+      for (Listener* listener : listeners_) listener->follow(*last_->view);
+    } else {
+      report_failure(status, *result);
+    }
+    if (status != PSET_PENDING) is_daemon_gone_ = status == PSET_UNREACHABLE;
   }
   const Duration elapsed = timer_.lap(now);
-  gone_for_ = daemon_gone_ && !held_ ? gone_for_ + elapsed : Duration();
-  if (daemon_gone_ && !held_ && gone_for_ >= plan_.patience) {
-    events_.emplace_back(Unfit{
+  gone_for_ = is_daemon_gone_ && !held_ ? gone_for_ + elapsed : Duration();
+  if (is_daemon_gone_ && !held_ && gone_for_ >= plan_.patience)
+    tell(Unfit{
         fmt::format("its daemon has been gone for over {}", format_duration(plan_.patience))});
-  }
-  if (OwnedResult latest; confirming_) {
-    status = advance(confirmation_, latest, [&](pset_request** out) {
-      return pset_latest_start(observer, PSET_FOREVER, out);
-    });
-    confirming_ = status != PSET_OK;
-    if (!confirming_) follow(*latest.view);
-    if (!confirming_ && is_current(*latest.view)) {
-      events_.emplace_back(Confirmed{});
-    }
-  }
-  if (OwnedResult nothing; end_) {
-    status = advance(ending_, nothing, [&](pset_request** out) {
-      return pset_end_start(speaker_, end_->status, end_->reason.c_str(), PSET_FOREVER, out);
-    });
-    if (status == PSET_EVICTED) speaker_ = observer;
-  }
+  ask_for_end();
 }
 
-void Membership::report_failure(pset_status status, const pset_result& result) {
+void JobObserver::end_job(const End& end) {
+  end_ = end;
+  ask_for_end();
+}
+
+void JobObserver::ask_for_end() {
+  if (!end_ || is_over_) return;
+  OwnedResult nothing;
+  const pset_status status = advance(ending_, nothing, [&](pset_request** out) {
+    return pset_end_start(speaker_ != nullptr ? speaker_ : process_.get(), end_->status,
+                          end_->reason.c_str(), PSET_FOREVER, out);
+  });
+  if (status == PSET_EVICTED) speaker_ = nullptr;
+}
+
+void JobObserver::report_failure(pset_status status, const pset_result& result) {
   if (is_passing(status)) return;
-  over_ = true;
-  if (status == PSET_ENDED) {
-    JobEnded ended{static_cast<int>(result.value), pset_error_message()};
-    ended.by_program = observer_->link->is_ended_by_program();
-    ended.in_our_world = lease().until == kNever;
-    events_.emplace_back(std::move(ended));
-  } else {
-    events_.emplace_back(Unfit{pset_error_message()});
-  }
+  if (status != PSET_ENDED) return give_up(Unfit{pset_error_message()});
+  JobEnded ended{static_cast<int>(result.value), pset_error_message()};
+  ended.by_program = process_->link->is_ended_by_program();
+  give_up(ended);
+}
+
+void JobObserver::give_up(const Event& why) {
+  is_over_ = true;
+  tell(why);
+}
+
+void JobObserver::tell(const Event& event) {
+  events_.push_back(event);
+  for (Listener* listener : listeners_) listener->hear(event);
 }
 
 }  // namespace pset::launch

@@ -37,7 +37,8 @@ void WorldLease::begin(pset_process& observer, const pset_set& set,
   set_ = set.set;
   meetings_ = pset_set_meetings(&set);
   followed_ = set_->id.version;
-  ranks_gone_ = owes_surrender_ = false;
+  ranks_gone_ = has_lost_slot_ = owes_surrender_ = false;
+  ledger_.note_seated(set_->id.name, set_->index);
   slots_.clear();
   for (const uint32_t id : slot_ids) {
     if (set_->members.rank_of(ProcessId(id))) slots_.emplace_back(id);
@@ -49,11 +50,10 @@ void WorldLease::begin(pset_process& observer, const pset_set& set,
 
 Lease WorldLease::read() {
   if (!set_) return {};
-  surrenders_.serve();
   const LeaseReading reading = observer_->link->read_lease();
   follow(reading.view);
-  if (ranks_gone_ && std::exchange(owes_surrender_, false))
-    surrenders_.send(*observer_, {set_->index, reading.index});
+  if (!ranks_gone_ && !has_lost_slot_) ledger_.note_seated(set_->id.name, reading.index);
+  if (ranks_gone_ && std::exchange(owes_surrender_, false)) ledger_.owe(set_->index, reading.index);
 
   const Lease& lease = reading.lease;
   // A daemon that has moved to another address has a new seat, for whose lease nobody would wait.
@@ -70,21 +70,20 @@ void WorldLease::follow(const View& view) {
     const auto is_ousted = [&](ProcessId slot) {
       return !newest || !newest->members.rank_of(slot);
     };
-    if (std::erase_if(slots_, is_ousted) > 0) owes_surrender_ = true;
+    if (std::erase_if(slots_, is_ousted) > 0) has_lost_slot_ = owes_surrender_ = true;
   }
   // A launcher that has slept may find its slots put back, after a world that ran without them.
-  if (followed_ != set_->id.version && view.all_meetings(set_->id.name) != meetings_)
+  if (followed_ != set_->id.version && view.all_meetings(set_->id.name) != meetings_) {
     slots_.clear();
+    has_lost_slot_ = true;
+  }
 }
 
 void WorldLease::note_ranks_gone() {
+  if (!set_) return;
   ranks_gone_ = true;
+  ledger_.note_ranks_gone(set_->id.name);
   std::ignore = read();
-}
-
-void WorldLease::finish() {
-  note_ranks_gone();
-  surrenders_.finish();
 }
 
 }  // namespace pset::launch

@@ -10,6 +10,7 @@
 #include "base/api_handles.hpp"
 #include "base/lease.hpp"
 #include "directory/view.hpp"
+#include "launch/policy/surrender_ledger.hpp"
 
 namespace pset {
 struct LeaseReading;
@@ -25,6 +26,7 @@ class Surrenders {
  public:
   void send(pset_process& observer, const Surrender& surrender);
   void serve();
+  [[nodiscard]] bool is_out() const { return request_ != nullptr; }
   // Waits a moment for the job to hear the last.
   void finish();
 
@@ -34,18 +36,20 @@ class Surrenders {
 
 class WorldLease {
  public:
+  // The ledger is the node's, and must outlive this.
+  explicit WorldLease(SurrenderLedger& ledger) : ledger_(ledger) {}
+
   // A meeting has returned `set`. `observer` must outlive this.
   void begin(pset_process& observer, const pset_set& set, const std::vector<uint32_t>& slot_ids);
   // Its `until` is zero once the world is replaced, and kNever if it was the job's last.
   [[nodiscard]] Lease read();
-  // From now on the job is told of ousted slots' ranks being gone, so that nobody waits for them.
+  // From now on the node owes a surrender for ousted slots, so that nobody waits for their ranks.
   void note_ranks_gone();
-  // Waits a moment for the job to hear that.
-  void finish();
 
  private:
   void follow(const View& view);
 
+  SurrenderLedger& ledger_;
   pset_process* observer_ = nullptr;
   SetPointer set_;
   uint64_t meetings_ = 0;         // on all of the set's versions, with this world's
@@ -54,8 +58,8 @@ class WorldLease {
   Version followed_;              // slots_ is as of this version
   Time until_;                    // it lasts through a restart of the daemon
   bool ranks_gone_ = false;
+  bool has_lost_slot_ = false;
   bool owes_surrender_ = false;
-  Surrenders surrenders_;
 };
 
 }  // namespace pset::launch

@@ -1,11 +1,7 @@
 #include "launch/membership/slot_pool.hpp"
 
-#include <sys/mman.h>
-
-#include "base/duration.hpp"
 #include "client/handles.hpp"
 #include "client/options.hpp"
-#include "launch/membership/read_world.hpp"
 
 namespace pset::launch {
 namespace {
@@ -15,7 +11,8 @@ constexpr std::string_view kContactPrefix = "pset launch --set ";
 
 }  // namespace
 
-Result<> Slots::begin(const pset_view* first) {
+Result<> SlotPool::open() {
+  const pset_view* first = job_.last_view();
   settled_ = first != nullptr && first->view->all_meetings(plan_.set) > 0;
   if (Result<> alone = check_only_world(0); !alone) return alone;
   // A launcher whose loop is blocked must lose its slots, or every meeting would wait for it.
@@ -31,39 +28,32 @@ Result<> Slots::begin(const pset_view* first) {
     options.contact = slot == 0 ? contact.c_str() : nullptr;
     status = pset_attach_start(&options, PSET_FOREVER, &process, &request);
     if (status != PSET_OK) break;
-    slots_.push_back({ProcessHandle(process), RequestHandle(request)});
+    slots_.push_back({ProcessHandle(process), RequestHandle(request), Step::kAttach, plan_.set});
     status = pset_follow(process, plan_.set.c_str());
   }
-  if (status == PSET_OK) status = pset_follow(observer_.get(), plan_.set.c_str());
+  if (status == PSET_OK) status = pset_follow(job_.process().get(), plan_.set.c_str());
   if (status != PSET_OK) return fail(status, "{}", pset_error_message());
   return {};
 }
 
-void Slots::serve(Time now) {
-  pset_acknowledge(observer_.get());
-  if (over_) return;
-  serve_observer(now);
-  if (const std::optional<Checked> checked = running_ ? check() : std::nullopt) {
-    serve_observer(now);  // a check does not tell the job's end from a new version
-    if (!over_) events_.emplace_back(*checked);
-  }
+void SlotPool::serve() {
   for (Slot& slot : slots_) {
-    if (!over_ && (admitted_ || &slot == slots_.data())) serve(slot);
+    if (!job_.is_over() && (admitted_ || &slot == slots_.data())) serve(slot);
   }
 }
 
-void Slots::show_life() {
+void SlotPool::show_life() {
   for (const Slot& slot : slots_) pset_heartbeat(slot.process.get());
 }
 
 // The first world to finish would end the job under the others, so a job has one: that of the first
 // launcher in the log. A launcher looks for another set's before it attaches, and again after,
 // since two may come at once. Once launchers have met, the matter is settled.
-Result<> Slots::check_only_world(uint32_t own_id) const {
+Result<> SlotPool::check_only_world(uint32_t own_id) const {
   if (settled_) return {};
   std::optional<std::string> first;
   for (uint32_t id = 1; !first || first == plan_.set;) {
-    const MemberRun run = observer_->link->describe_run(ProcessId(id));
+    const MemberRun run = job_.process()->link->describe_run(ProcessId(id));
     id += run.count;
     // The layout's ranks have their ids whenever they come, and spares' follow.
     if (!run.first && id - 1 > std::max(own_id, plan_.layout_ranks)) return {};
@@ -84,30 +74,81 @@ Result<> Slots::check_only_world(uint32_t own_id) const {
 }
 
 // Nothing if it is no launcher's, or names a set that has never existed: that is a misspelling.
-std::optional<std::string> Slots::set_claimed_by(std::string_view contact) const {
+std::optional<std::string> SlotPool::set_claimed_by(std::string_view contact) const {
   if (!contact.starts_with(kContactPrefix)) return std::nullopt;
   const std::string set(contact.substr(kContactPrefix.size()));
   OwnedResult first;
   const bool real = set == plan_.set || std::ranges::count(plan_.layout_sets, set) > 0 ||
-                    pset_history(observer_.get(), set.c_str(), 1, 0, &first) != PSET_NOT_FOUND;
+                    pset_history(job_.process().get(), set.c_str(), 1, 0, &first) != PSET_NOT_FOUND;
   return real ? std::optional(set) : std::nullopt;
 }
 
-void Slots::arrive(const Ending& ending) {
-  running_ = false;
-  lease_.note_ranks_gone();
+std::optional<SlotPool::Meeting> SlotPool::take_meeting(const std::string& world,
+                                                        Epoch not_before) {
+  Meeting meeting;
   for (Slot& slot : slots_) {
-    if (slot.step != Step::kHold) continue;
+    if (meeting.result || slot.step != Step::kMet || slot.world != world) continue;
+    std::unique_ptr<OwnedResult> result = std::move(slot.meeting);
+    // It held while earlier ranks were slow to go, and another slot has brought a later one.
+    if (result->set->set->epoch < not_before) {
+      slot.step = Step::kRebuild;
+      serve(slot);
+      continue;
+    }
+    meeting.result = std::move(result);
+    slot.step = Step::kLent;
+    job_.speak_through(slot.process.get());
+  }
+  if (!meeting.result) return std::nullopt;
+  for (Slot& slot : slots_) {
+    meeting.slot_ids.push_back(pset_id(slot.process.get()));
+    if (pset_set_rank(meeting.result->set, meeting.slot_ids.back()) >= 0) lend(slot);
+  }
+  running_.insert(world);
+  return meeting;
+}
+
+// The meeting has held for all of our members at once.
+void SlotPool::lend(Slot& slot) {
+  OwnedResult same;
+  const auto collect = [&] {
+    return advance(slot.request, same, [&](pset_request** out) { return start(slot, out); });
+  };
+  // A call that had given up on the daemon is made again.
+  if (slot.step < Step::kMet && collect() != PSET_OK) PSET_ASSERT(collect() == PSET_OK);
+  slot.step = Step::kLent;
+  slot.meeting.reset();
+}
+
+std::vector<pset_process*> SlotPool::lent_to(const std::string& world) const {
+  std::vector<pset_process*> lent;
+  for (const Slot& slot : slots_) {
+    if (slot.step == Step::kLent && slot.world == world) lent.push_back(slot.process.get());
+  }
+  return lent;
+}
+
+void SlotPool::arrive(const std::string& world, const pset_set& set, const Ending& ending) {
+  running_.erase(world);
+  for (Slot& slot : slots_) {
+    if (slot.step != Step::kLent || slot.world != world) continue;
     slot.step = ending.kind == Ending::Kind::kFinished ? Step::kFinish : Step::kRebuild;
     slot.ending = ending;
-    slot.newer_than = pset_set_version(set_.get());
+    slot.last = set.set->id.version;
+    slot.finished.reset(new pset_set{set.set, set.provenance, set.history, set.past});
   }
+}
+
+void SlotPool::surrender() {
+  surrenders_.serve();
+  if (surrenders_.is_out()) return;
+  if (const std::optional<Surrender> due = ledger_.take()) surrenders_.send(*job_.process(), *due);
 }
 
 // pset_leave alone would leave a slot's rank vacant for good, and a mere exit is a crash. So each
 // first gives way to a spare, by coming back in a family that no rank needs.
-void Slots::leave() {
-  if (over_ || daemon_gone_) return;
+bool SlotPool::leave() {
+  if (job_.is_over() || job_.is_daemon_gone()) return false;
   // A node that can't be heard for the process timeout loses its slots anyway.
   const Duration patience =
       std::min(plan_.frozen_limit, std::max<Duration>(plan_.policy.grace, std::chrono::seconds(1)));
@@ -118,132 +159,67 @@ void Slots::leave() {
     if (slot.step < Step::kRebuild) continue;
     slot.request.reset();
     slot.process->member->attachment->options.family = family_named("pset launch, leaving");
-    going.insert(slot.step == Step::kHold ? going.end() : going.begin(), slot.process.get());
+    going.insert(slot.step >= Step::kMet ? going.end() : going.begin(), slot.process.get());
   }
   for (const auto call : {pset_rejoin_start, pset_leave_start}) {
     std::vector<pset_request*> requests(going.size());
     for (size_t at = 0; at < going.size(); ++at) call(going[at], patience_ms, &requests[at]);
     bool done = true;
     for (pset_request* request : requests) done = pset_finish(request, nullptr) == PSET_OK && done;
-    if (!done) return;
+    if (!done) return false;
   }
-  lease_.finish();
+  return true;
 }
 
-pset_status Slots::start(Slot& slot, pset_request** request) {
+void SlotPool::finish_surrenders() {
+  // One may be under way, and another be owed.
+  surrenders_.finish();
+  surrender();
+  surrenders_.finish();
+}
+
+void SlotPool::detach() {
+  job_.speak_through(nullptr);
+  slots_.clear();
+}
+
+pset_status SlotPool::start(Slot& slot, pset_request** request) {
   pset_process* process = slot.process.get();
   process->member->attachment->order = slot.ending.order();
   switch (slot.step) {
     case Step::kRebuild:
-      return pset_rebuild_start(process, plan_.set.c_str(), slot.ending.pack(), slot.newer_than,
+      return pset_rebuild_start(process, slot.world.c_str(), slot.ending.pack(), slot.last.value,
                                 PSET_FOREVER, request);
     case Step::kFinish:
-      return pset_meet_start(process, set_.get(), slot.ending.pack(), PSET_FOREVER, request);
+      return pset_meet_start(process, slot.finished.get(), slot.ending.pack(), PSET_FOREVER,
+                             request);
     default:
       return pset_rejoin_start(process, PSET_FOREVER, request);
   }
 }
 
-void Slots::serve(Slot& slot) {
+void SlotPool::serve(Slot& slot) {
   // While ranks run, a spare's meeting could only be of a world that follows theirs.
-  while (slot.step != Step::kHold && !(running_ && slot.step == Step::kRebuild && slot.request)) {
-    OwnedResult result;
+  while (slot.step < Step::kMet &&
+         !(slot.step == Step::kRebuild && slot.request && running_.contains(slot.world))) {
+    auto result = std::make_unique<OwnedResult>();
     const pset_status status =
-        advance(slot.request, result, [&](pset_request** out) { return start(slot, out); });
+        advance(slot.request, *result, [&](pset_request** out) { return start(slot, out); });
     const bool meeting = slot.step == Step::kRebuild || slot.step == Step::kFinish;
     if (status == PSET_OK && meeting) {
-      // It held while earlier ranks were slow to go, and another slot has brought a later one.
-      if (set_ && pset_set_epoch(result.set) < pset_set_epoch(set_.get())) continue;
-      slot.step = Step::kHold;
-      speaker_ = slot.process.get();
-      begin_world(result);
+      slot.step = Step::kMet;
+      slot.meeting = std::move(result);
     } else if (status == PSET_OK || status == PSET_SUPERSEDED) {
       slot.step = Step::kRebuild;
       if (std::exchange(admitted_, true)) continue;
-      if (const Result<> alone = check_only_world(pset_id(slot.process.get())); !alone) {
-        over_ = true;
-        events_.emplace_back(Unfit{alone.error().message, 2});
-        return;
-      }
+      if (const Result<> alone = check_only_world(pset_id(slot.process.get())); !alone)
+        return job_.give_up(Unfit{alone.error().message, 2});
     } else if (status == PSET_EVICTED && meeting) {
-      slot = {.process = std::move(slot.process), .step = Step::kRejoin};
+      slot = {.process = std::move(slot.process), .step = Step::kRejoin, .world = plan_.set};
     } else {
-      return report_failure(status, result);
+      return job_.report_failure(status, *result);
     }
   }
-}
-
-void Slots::begin_world(pset_result& meeting) {
-  std::vector<uint32_t> ids;
-  for (Slot& slot : slots_) {
-    ids.push_back(pset_id(slot.process.get()));
-    if (slot.step == Step::kHold || pset_set_rank(meeting.set, ids.back()) < 0) continue;
-    // It has held for all of our members at once. A call that had given up on the daemon is made
-    // again.
-    OwnedResult same;
-    const auto collect = [&] {
-      return advance(slot.request, same, [&](pset_request** out) { return start(slot, out); });
-    };
-    if (collect() != PSET_OK) PSET_ASSERT(collect() == PSET_OK);
-    slot.step = Step::kHold;
-  }
-  running_ = true;
-  lease_.begin(*observer_, *meeting.set, ids);
-  world_file_ = Descriptor(memfd_create("pset-world", MFD_CLOEXEC));
-  const pset_status saved = pset_world_save(&meeting, world_file_.get());
-  if (saved != PSET_OK) return report_failure(saved, meeting);
-  Result<Met> met = read_meeting(plan_, *observer_, meeting, ids);
-  set_.reset(std::exchange(meeting.set, nullptr));
-  if (met) {
-    met->lost = name_lost_nodes(met->world);
-    events_.emplace_back(std::move(*met));
-  } else {
-    end_job({2, met.error().message});
-  }
-}
-
-// Only rank 0's launcher tells of a restart. It may have been a spare until now.
-std::vector<std::string> Slots::name_lost_nodes(const World& world) const {
-  const auto before = versions_.find(world.restarts - 1);
-  if (!world.is_local(0) || before == versions_.end() || !before->second) return {};
-  return name_nodes_only_in(plan_, *observer_, *before->second, *set_);
-}
-
-void Slots::follow(const pset_view& view) {
-  latest_world_ = view.view->all_meetings(plan_.set) - view.view->meetings(plan_.set);
-  versions_[latest_world_] = set_in(view, plan_.set);
-  if (versions_.size() > 2) versions_.erase(versions_.begin());
-  if (!lingering_ || !running_) return;
-  pset_set* found = nullptr;
-  pset_view_set(&view, plan_.set.c_str(), &found);
-  SetHandle newest(found);
-  if (newest && pset_set_version(found) <= pset_set_version(set_.get())) return;
-  const auto is_awaited = [&](const Slot& slot) {
-    return slot.step == Step::kHold && pset_set_rank(found, pset_id(slot.process.get())) >= 0;
-  };
-  if (newest && std::ranges::any_of(slots_, is_awaited)) {
-    set_ = std::move(newest);
-  } else if (pset_view_epoch(&view) > pset_set_epoch(set_.get())) {
-    events_.emplace_back(Checked{PSET_STATE_EVICTED});
-  }
-}
-
-// Never with pset_check, which may wait after a suspension: the ranks would run on meanwhile.
-std::optional<Checked> Slots::check() {
-  for (const Slot& slot : slots_) {
-    if (slot.step != Step::kHold) continue;
-    const pset_state state = check_at_once(*slot.process, *set_);
-    if (state == PSET_STATE_UNCHANGED || (state == PSET_STATE_CHANGED && outlives_versions_))
-      continue;
-    return Checked{state, !slot.process->link->is_overtaken(set_->set->id)};
-  }
-  return std::nullopt;
-}
-
-// Ranks also need a lease, which they lose as soon as their slots are out of the set.
-bool Slots::is_current(const pset_view& latest) {
-  if (outlives_versions_) return running_;
-  return running_ && pset_view_version(&latest, plan_.set.c_str()) == pset_set_version(set_.get());
 }
 
 }  // namespace pset::launch

@@ -1,5 +1,8 @@
-// A launcher's attachments to the job: one for each slot, and an observer. A slot is the member, so
-// a rank's exit uses up no spare. A slot that is evicted comes back as a spare.
+// A launcher's slots, each of which is attached to the job. A slot is the member, so a rank's exit
+// uses up no spare. A slot that is evicted comes back as a spare.
+//
+// The pool brings each slot to a meeting, and lends it to the world that has met. It has the slot
+// back when that world arrives again, which it does only once its last rank is gone.
 #pragma once
 
 #include <vector>
@@ -9,16 +12,43 @@
 
 namespace pset::launch {
 
-class Slots : public Membership {
+class SlotPool {
  public:
-  using Membership::Membership;
+  struct Meeting {
+    std::unique_ptr<OwnedResult> result;
+    std::vector<uint32_t> slot_ids;  // the process of each of the node's slots
+  };
 
-  void serve(Time now) override;
-  [[nodiscard]] Lease lease() override { return lease_.read(); }
-  void arrive(const Ending& ending) override;
-  void show_life() override;
-  void linger() override { lingering_ = true; }
-  void leave() override;
+  SlotPool(const Plan& plan, JobObserver& job) : plan_(plan), job_(job) {}
+  SlotPool(const SlotPool&) = delete;
+  SlotPool& operator=(const SlotPool&) = delete;
+  ~SlotPool() { job_.speak_through(nullptr); }
+
+  // Begins to attach.
+  [[nodiscard]] Result<> open();
+  // Moves on the calls of all slots that are not lent.
+  void serve();
+  // The launcher's loop calls it in every turn.
+  void show_life();
+
+  // A meeting of that world which has held, unless its set is older than `not_before`. Its slots
+  // are then lent to the world.
+  [[nodiscard]] std::optional<Meeting> take_meeting(const std::string& world, Epoch not_before);
+  // The slots that are lent to that world.
+  [[nodiscard]] std::vector<pset_process*> lent_to(const std::string& world) const;
+  // They go to the world's next meeting, or with kFinished to a second one on `set`.
+  void arrive(const std::string& world, const pset_set& set, const Ending& ending);
+
+  [[nodiscard]] SurrenderLedger& ledger() { return ledger_; }
+  // Sends the surrender that the ledger allows, if there is one.
+  void surrender();
+  // Waits a moment for the job to hear all that the ledger allows.
+  void finish_surrenders();
+
+  // For good, once all ranks are gone. It waits a moment, and is true if the job has heard.
+  [[nodiscard]] bool leave();
+  // The job loses the slots as it would if the launcher had exited.
+  void detach();
 
  private:
   enum class Step : uint8_t {
@@ -26,34 +56,32 @@ class Slots : public Membership {
     kRejoin,
     kRebuild,
     kFinish,  // the meeting at which all say that their ranks have exited
-    kHold     // it has a rank in the world
+    kMet,     // its world has yet to take the meeting
+    kLent     // it has a rank in the world
   };
   struct Slot {
     ProcessHandle process;
     RequestHandle request;
     Step step = Step::kAttach;
+    std::string world;  // on whose set it meets
     Ending ending;
-    uint64_t newer_than = 0;
+    Version last;                          // of that set, on which it has had a rank
+    SetHandle finished;                    // for kFinish
+    std::unique_ptr<OwnedResult> meeting;  // for kMet
   };
-
-  [[nodiscard]] Result<> begin(const pset_view* first) override;
-  void follow(const pset_view& view) override;
-  [[nodiscard]] bool is_current(const pset_view& latest) override;
 
   [[nodiscard]] Result<> check_only_world(uint32_t own_id) const;
   [[nodiscard]] std::optional<std::string> set_claimed_by(std::string_view contact) const;
   pset_status start(Slot& slot, pset_request** request);
   void serve(Slot& slot);
-  void begin_world(pset_result& meeting);
-  [[nodiscard]] std::vector<std::string> name_lost_nodes(const World& world) const;
-  [[nodiscard]] std::optional<Checked> check();
+  void lend(Slot& slot);
 
+  const Plan& plan_;
+  JobObserver& job_;
   std::vector<Slot> slots_;
-  WorldLease lease_;
-  std::map<uint64_t, SetHandle> versions_;  // of the last two worlds, by World::restarts
-  bool lingering_ = false;
-  bool running_ = false;   // from a Met until arrive()
-  SetHandle set_;          // of the last Met
+  std::set<std::string> running_;  // the worlds to which slots are lent
+  SurrenderLedger ledger_;
+  Surrenders surrenders_;
   bool settled_ = false;   // launchers had met on our set when we came
   bool admitted_ = false;  // the first slot has attached
 };

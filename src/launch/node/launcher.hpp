@@ -1,4 +1,4 @@
-// One node's process manager: it carries out what the Machine decides.
+// One node's process manager: it runs this node's part of each of the job's worlds.
 #pragma once
 
 #include "launch/policy/options.hpp"
@@ -7,6 +7,6 @@ namespace pset::launch {
 
 // Runs until the job ends or the node leaves it, and returns the status to exit with. The daemon
 // must have its job. Call it before any thread is started.
-[[nodiscard]] Result<int> run_launcher(Plan plan);
+[[nodiscard]] Result<int> run_launcher(const Plan& plan);
 
 }  // namespace pset::launch

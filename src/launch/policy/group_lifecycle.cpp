@@ -301,7 +301,7 @@ void Machine::on(const JobEnded& ended) {
 
 void Machine::on(const Unfit& unfit) {
   if (exit_status_) return;
-  effects_.emplace_back(Say{"this node leaves the job: " + unfit.why});
+  if (!unfit.why.empty()) effects_.emplace_back(Say{"this node leaves the job: " + unfit.why});
   leave(unfit.status, SIGKILL);
 }
 

@@ -102,8 +102,12 @@ struct JobEnded {
 
 // The node can't take part any more.
 struct Unfit {
-  std::string why;
+  // In a job of many worlds, one world's trouble ends that world, and the node stays.
+  enum class Scope : uint8_t { kNode, kWorld };
+
+  std::string why;  // empty if the launcher has said so already
   int status = 1;
+  Scope scope = Scope::kNode;
 };
 
 struct Signalled {

@@ -1,7 +1,5 @@
 #include "launch/world/rank_group.hpp"
 
-#include <sys/wait.h>
-
 #include <fstream>
 
 #include "launch/environment/linked_libraries.hpp"
@@ -14,9 +12,6 @@ namespace {
 
 constexpr Duration kFirstLook = std::chrono::milliseconds(10);
 constexpr Duration kLookInterval = std::chrono::milliseconds(500);
-
-// A turn of the launcher's loop takes time for each slot, so one turn starts many ranks.
-constexpr Duration kTimeToStartRanks = std::chrono::milliseconds(50);
 
 Duration time_to_dump_core(const Policy& policy) {
   return std::clamp<Duration>(policy.grace, std::chrono::seconds(1), Machine::kTimeToDie / 2);
@@ -180,8 +175,7 @@ void Crew::watch(Poller& poller) {
   if (present_->input) present_->input->watch(poller);
 }
 
-void Crew::serve(Time now) {
-  while (waitpid(-1, nullptr, WNOHANG) > 0) continue;  // helpers, and any that we have inherited
+void Crew::serve(Time now, Time start_until) {
   if (last_ranks_) last_ranks_->tend_warden(now);
   const std::optional<std::string> to_gather = keep_ ? keep_->serve(now) : std::nullopt;
   if (!present_) return;
@@ -205,8 +199,7 @@ void Crew::serve(Time now) {
   if (now >= present_->kill_all_at) ranks.signal(SIGKILL);
   if (present_->starting) {
     for (size_t next = ranks.size();
-         next == ranks.size() && present_->starting && current_time() - now < kTimeToStartRanks;
-         ++next) {
+         next == ranks.size() && present_->starting && current_time() < start_until; ++next) {
       start_next_rank(now);
     }
   } else if (present_->exits.empty() && ranks.clear()) {
@@ -253,16 +246,12 @@ void Crew::report(const Ranks::Ended& ended, Time now) {
   }
 }
 
-bool Crew::restore_files() {
-  const Result<Scratch::Damage> damage = scratch_.restore();
-  if (!damage) events_.emplace_back(Unfit{damage.error().message});
-  if (!damage || *damage == Scratch::Damage::kNone) return false;
+void Crew::note_damage(Scratch::Damage damage) {
   // An MPI library that made its folder again would make it in the other user's.
-  if (*damage == Scratch::Damage::kMoved && present_)
+  if (damage == Scratch::Damage::kMoved && present_)
     events_.emplace_back(RankFailed{Ending::Kind::kServerLost, present_->world.local[0].rank});
   // The next world's PMIx server has lost its own files too.
   if (const auto kit = std::exchange(next_, std::nullopt)) litter_.push_back(kit->folder);
-  return true;
 }
 
 void Crew::tidy() {

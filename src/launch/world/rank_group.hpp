@@ -62,10 +62,10 @@ class Crew {
   [[nodiscard]] Keeper* keeper() { return keep_.get(); }
 
   void watch(Poller& poller);
-  // Moves on, and reports what has happened.
-  void serve(Time now);
-  // True if some of our files in /dev/shm had been removed.
-  [[nodiscard]] bool restore_files();
+  // Moves on, and reports what has happened. It starts no rank after `start_until`.
+  void serve(Time now, Time start_until);
+  // Some of the node's files in /dev/shm had been removed.
+  void note_damage(Scratch::Damage damage);
   // Does what can wait until nothing else is to be done: clears up, and readies the next world.
   void tidy();
   [[nodiscard]] Duration longest_wait(Time now) const;

@@ -1,0 +1,291 @@
+#include "launch/world/world_runner.hpp"
+
+#include <sysexits.h>
+
+#include "base/overloaded.hpp"
+#include "launch/environment/root_port.hpp"
+#include "launch/membership/block_member.hpp"
+#include "launch/membership/world_slots.hpp"
+#include "proctrack/open_files.hpp"
+
+namespace pset::launch {
+namespace {
+
+bool asks_to_leave(int signal) { return !is_warning(signal) && signal != SIGTSTP; }
+
+bool is_failure_of_a_rank(const Event& event) {
+  const auto* exited = std::get_if<RankExited>(&event);
+  const auto* failed = std::get_if<RankFailed>(&event);
+  return (exited && exited->status != 0) || (failed && failed->kind != Ending::Kind::kUnfinalized);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<WorldRunner>> WorldRunner::open(Plan plan, const NodeServices& node,
+                                                       Output& output) {
+  auto own_plan = std::make_unique<Plan>(std::move(plan));
+  return ProgressSigns::open(*own_plan).map([&](ProgressSigns&& signs) {
+    return std::make_unique<WorldRunner>(std::move(own_plan), std::move(signs), node, output);
+  });
+}
+
+WorldRunner::WorldRunner(std::unique_ptr<Plan> plan, ProgressSigns signs, const NodeServices& node,
+                         Output& output)
+    : own_plan_(std::move(plan)), signs_(std::move(signs)), node_(node), output_(output) {
+  if (plan_.in_place) {
+    membership_ =
+        std::make_unique<InPlace>(plan_, node.job, events_, output_, supervision_, leavers_);
+  } else {
+    membership_ = std::make_unique<WorldSlots>(plan_, node.job, node.pool, events_);
+  }
+}
+
+void WorldRunner::gather(Time start_until) {
+  if (step_ != Step::kRunning) return;
+  if (supervision_.owes_output() && output_.is_drained()) supervision_.owe_output(false);
+  const bool is_output_written = output_.is_drained();  // before we look for its loss
+  // Ranks that have left the job are no members, and this node still has their last files.
+  if (plan_.in_place && supervision_.stake() == Stake::kResults) stake_on_flush(Stake::kRanks);
+  if (std::string why = output_.loss(); !why.empty())
+    supervision_.note_loss({kResultsLost, std::move(why)});
+  follow_other_nodes(is_output_written);
+  end_world_when_settled();
+  membership_->serve(current_time());
+  crew_.serve(current_time(), start_until);
+  leavers_.serve(current_time());
+  if (plan_.in_place) follow_rebuilds();
+  if (plan_.in_place) let_ranks_go();
+  gate_.serve(current_time());
+  gate_.note_slow_start(current_time(), crew_.start_delay());
+  serve_watchdog();
+  look_for_locks(current_time());
+}
+
+// Both go before the failures that they may explain.
+void WorldRunner::note_flap() { events_.emplace_front(Flapped{}); }
+
+void WorldRunner::note_damage(Scratch::Damage damage) {
+  crew_.note_damage(damage);
+  events_.emplace_front(FilesRemoved{});
+}
+
+bool WorldRunner::decide(bool held) {
+  if (step_ != Step::kRunning) return serve_exit();
+  const Lease lease = membership_->lease();
+  gate_.note_lease(current_time(), lease.until, supervision_);
+  events_.emplace_back(Tick{lease, held, supervision_.notice().in_touch});
+  bool acted = false;
+  for (; !events_.empty() && step_ == Step::kRunning; events_.pop_front()) {
+    complete(events_.front());
+    const Time now = current_time();
+    const Clocks clocks{now, now.time_since_epoch() + supervision_.notice().clock_offset};
+    for (Event& event : membership_->interpret(std::move(events_.front()))) {
+      for (const Effect& effect : machine_.step(clocks, std::move(event))) {
+        carry_out(effect);
+        acted = true;
+      }
+    }
+  }
+  crew_.run_until(lease.until);
+  return acted;
+}
+
+void WorldRunner::tidy() {
+  if (step_ != Step::kRunning) return;
+  if (!early_finish_.outlives_versions()) crew_.note_latest_world(membership_->latest_world());
+  crew_.tidy();
+}
+
+Duration WorldRunner::watch(Poller& poller) {
+  leavers_.watch(poller);
+  joint_exit_.watch(poller);
+  if (step_ != Step::kRunning) return kTickInterval;
+  poller.add(gate_.descriptor(), [] {});
+  crew_.watch(poller);
+  const Time now = current_time();
+  return events_.empty() ? std::min(machine_.deadline() - now, crew_.longest_wait(now))
+                         : Duration();
+}
+
+void WorldRunner::pass_signal_on(int signal, Time sent_to_all) {
+  leavers_.signal(signal, sent_to_all);
+  if (owed_to_crew_.erase(signal) > 0 && step_ == Step::kRunning)
+    crew_.signal(signal, membership_->latest_world(), sent_to_all);
+}
+
+const World& WorldRunner::last_world() const {
+  return plan_.in_place ? rebuilt_ : machine_.world();
+}
+
+bool WorldRunner::is_over(const SetName& world) const {
+  const WorldState& state = logged();
+  return state.set == world ? !state.current : state.set.version > world.version;
+}
+
+void WorldRunner::follow_other_nodes(bool is_output_written) {
+  const Time now = current_time();
+  const bool is_safe = is_output_written && !(crew_.keeper() && crew_.keeper()->unsettled());
+  if (auto end = early_finish_.serve(now, is_safe, *membership_))
+    carry_out(EndJob{*std::move(end)});
+  supervision_.send();
+  membership_->outlive_versions(early_finish_.outlives_versions());
+  if (early_finish_.is_dispensable()) joint_exit_.note_dispensable();
+  if (joint_exit_.serve(now, machine_.world(), logged())) events_.emplace_back(WindDown{});
+  if (peer_waits_.serve(now)) events_.emplace_back(PeersGone{});
+}
+
+// The job's status waits for every node that has a stake, and so for its part in the last flush.
+void WorldRunner::stake_on_flush(Stake least) {
+  if (plan_.flush) supervision_.set_least_stake(least);
+}
+
+// The end would close the log to the last seal's commit. A launcher that has nothing to settle ends
+// the world for all: either it has seen the commit, or one of its ranks has not sealed.
+void WorldRunner::end_world_when_settled() {
+  if (!due_end_) return;
+  Keeper* keeper = crew_.keeper();
+  if (keeper && keeper->unsettled() && !is_over(last_world().set)) {
+    if (current_time() < due_end_->second) return;
+    keeper->end();
+  }
+  membership_->end_world(due_end_->first);
+  due_end_.reset();
+}
+
+// In place the ranks are the members, so they must outlast the others' last commit themselves.
+void WorldRunner::let_ranks_go() {
+  RankBoard& board = *plan_.board;
+  if (!board.is_leaving || board.may_go) return;
+  const auto is_saving = [&](const RankEntry& rank) { return rank.at_work && !rank.is_done; };
+  if (!is_over(rebuilt_.set) && !supervision_.notice().ended) {
+    if (std::ranges::any_of(std::span(board.ranks).first(plan_.slots), is_saving)) return;
+    joint_exit_.note_ranks_gone();
+    const Keeper* keeper = crew_.keeper();
+    if (may_others_be_saving() || (keeper && keeper->unsettled())) return;
+  }
+  board.may_go = true;
+}
+
+void WorldRunner::look_for_locks(Time now) {
+  if (!machine_.must_free_locks() || now < look_for_locks_at_) return;
+  look_for_locks_at_ = now + plan_.frozen_limit;
+  if (const auto file = find_locked_file()) events_.emplace_back(LockHeld{*file});
+}
+
+void WorldRunner::follow_rebuilds() {
+  Keeper* keeper = crew_.keeper();
+  if (std::optional<World> world = membership_->take_rebuilt_world()) {
+    rebuilt_ = *std::move(world);
+    watch_over(rebuilt_);
+    gate_.note_world(rebuilt_.set);
+    if (const Result<> begun = keeper ? keeper->begin(rebuilt_) : Result<>(); !begun)
+      events_.emplace_back(Unfit{begun.error().message});
+  }
+  if (keeper && is_over(rebuilt_.set)) keeper->end();
+}
+
+void WorldRunner::watch_over(const World& world) {
+  watchdog_.reset();
+  if (!world.in_place) watchdog_.emplace(plan_, world, signs_, crew_, output_, current_time());
+}
+
+void WorldRunner::serve_watchdog() {
+  if (!watchdog_) return;
+  const Keeper* keeper = crew_.keeper();
+  const bool held_up = machine_.holds_up_ranks() || crew_.start_delay() != Duration() ||
+                       (awaits_fence_ && plan_.in_place) ||
+                       (keeper && keeper->is_restoring() && logged().current);
+  // Its age is counted from now, and the log had it before any version that it led to.
+  for (const RankFailed& end : watchdog_->serve(current_time(), supervision_, held_up))
+    events_.emplace_front(end);
+}
+
+// Ranks of the MPI library start all the same, and wait for the fence in their rebuild.
+void WorldRunner::hold_back_new_ranks(Lease& lease) {
+  awaits_fence_ = node_.fence_command.holds_up_ranks(lease);
+  if (!gate_.is_open() || (awaits_fence_ && !plan_.in_place)) lease.clear_at = kNever;
+}
+
+// Notes what the event means for the runner, and adds what only the runner knows.
+void WorldRunner::complete(Event& event) {
+  if (std::holds_alternative<JobEnded>(event)) has_ended_ = true;
+  if (const auto* exited = std::get_if<RankExited>(&event); exited && exited->status == EX_TEMPFAIL)
+    joint_exit_.note_75();
+  if (is_failure_of_a_rank(event)) were_ranks_cut_short_ = true;
+  if (const auto* signalled = std::get_if<Signalled>(&event);
+      signalled && !has_ended_ && asks_to_leave(signalled->signal)) {
+    if (plan_.in_place && signalled->signal == SIGTERM) plan_.board->is_leaving = true;
+    joint_exit_.note_signal(current_time(), signalled->signal, last_world());
+  }
+  const HandedCrashes& handed = logged().handed;
+  if (auto* met = std::get_if<Met>(&event); met && met->world.restarts == handed.restarts)
+    met->crashes = handed.crashes;
+  // Here, since a Met that is ahead of it in the queue shuts the gate.
+  if (auto* tick = std::get_if<Tick>(&event)) hold_back_new_ranks(tick->lease);
+  if (auto* gone = std::get_if<RanksGone>(&event)) {
+    gone->lacked_port = was_port_taken_ || has_root_port_a_listener(machine_.world());
+    joint_exit_.note_ranks_gone();
+  }
+}
+
+void WorldRunner::carry_out(const Effect& effect) {
+  std::visit(Overloaded{
+                 [&](const StartRanks& start) { start_ranks(start); },
+                 [&](ReleaseRanks ranks) { crew_.release(ranks); },
+                 [&](SignalRanks ranks) {
+                   if (node_.bystander.is_open(ranks.signal)) {
+                     owed_to_crew_.insert(ranks.signal);
+                   } else {
+                     crew_.signal(ranks.signal, membership_->latest_world());
+                   }
+                 },
+                 [&](KillRanks) { kill_ranks(current_time()); },
+                 [&](const Arrive& arrive) {
+                   gate_.cancel();
+                   early_finish_.arrive(current_time(), arrive.ending, !crew_.doubt().empty(),
+                                        *membership_);
+                 },
+                 [&](Confirm) { membership_->confirm(); },
+                 [&](const GiveWay& how) { gate_.step_aside(machine_.world(), how); },
+                 [&](Linger) {
+                   // Ranks that have had a signal have not finished, whatever they exit with.
+                   were_ranks_cut_short_ = true;
+                   membership_->linger();
+                 },
+                 [&](const EndJob& job) {
+                   due_end_ = {job.end, current_time() + plan_.policy.grace};
+                 },
+                 [&](const Say& say) { output_.say(say.text); },
+                 [&](Quit quit) { begin_exit(quit); },
+             },
+             effect);
+}
+
+void WorldRunner::start_ranks(const StartRanks& start) {
+  // The job does not wait for a member that it loses. New blocks are spares.
+  if (supervision_.owes_output() && !plan_.in_place) {
+    output_.note_loss("a write to its file hangs");
+    supervision_.owe_output(false);
+  }
+  stake_on_flush(Stake::kMembers);
+  were_ranks_cut_short_ = false;
+  early_finish_.begin();
+  was_port_taken_ = is_root_port_taken(machine_.world());
+  if (!plan_.in_place) supervision_.set_stake(Stake::kMembers);
+  watch_over(machine_.world());
+  joint_exit_.begin();
+  gate_.begin(machine_.world(), start, current_time());
+  crew_.start(machine_.world(), membership_->world_file(), start.last_status);
+}
+
+void WorldRunner::kill_ranks(Time now) {
+  were_ranks_cut_short_ = true;
+  // The job would not wait for a node that it has replaced.
+  if (gate_.does_output_hang(now)) {
+    supervision_.owe_output(true);
+    supervision_.send();
+  }
+  crew_.kill(now, membership_->spare_leavers());
+}
+
+}  // namespace pset::launch

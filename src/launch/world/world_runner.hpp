@@ -1,0 +1,142 @@
+// This node's part in one world, through all of its restarts. It carries out what the world's
+// Machine decides. The launcher's one thread calls all runners in turn, so none may block.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "launch/membership/early_finish.hpp"
+#include "launch/membership/shutdown_barrier.hpp"
+#include "launch/membership/slot_pool.hpp"
+#include "launch/world/fence_command.hpp"
+#include "launch/world/hang_watch.hpp"
+#include "launch/world/peer_waits.hpp"
+#include "launch/world/rank_group.hpp"
+#include "launch/world/start_checks.hpp"
+#include "os/signal_witness.hpp"
+
+namespace pset::launch {
+
+// What the worlds of one node share. All of it outlives every runner.
+struct NodeServices {
+  Scratch& scratch;
+  const InputSource& input;
+  SupervisorLink& supervision;
+  const Bystander& bystander;
+  const FenceCommand& fence_command;
+  JobObserver& job;
+  SlotPool& pool;
+};
+
+class WorldRunner {
+ public:
+  // A runner passes through these in order.
+  enum class Step : uint8_t {
+    kRunning,
+    kSaving,      // the Machine has quit, and other nodes' ranks may be saving their state
+    kAwaitsNode,  // until leave_world() and go_on()
+    kSettling,    // the last checkpoint in memory
+    kFlushing,
+    kAwaitsLeavers,
+    kDone
+  };
+
+  // `plan` is the world's own. `output` must outlive the result.
+  [[nodiscard]] static Result<std::unique_ptr<WorldRunner>> open(Plan plan,
+                                                                 const NodeServices& node,
+                                                                 Output& output);
+  WorldRunner(std::unique_ptr<Plan> plan, ProgressSigns signs, const NodeServices& node,
+              Output& output);
+
+  // Call it once the job's observer is open, unless the job is over by then.
+  void follow_job() { membership_->open(); }
+
+  // One turn of the loop is gather(), then what the node has to tell, and then decide(). No rank is
+  // started after `start_until`.
+  void gather(Time start_until);
+  // True if anything was done, which may have made more to do.
+  [[nodiscard]] bool decide(bool held);
+  // Does what can wait until the loop has nothing else to do.
+  void tidy();
+  // Returns for how long the loop may sleep.
+  [[nodiscard]] Duration watch(Poller& poller);
+
+  // Takes what has befallen the whole node.
+  void take(Event event) { events_.push_back(std::move(event)); }
+  void note_flap();
+  void note_damage(Scratch::Damage damage);
+  // The bystander has told whether a signal to the launcher went to the ranks too.
+  void pass_signal_on(int signal, Time sent_to_all);
+  void signal_leavers(int signal) { leavers_.signal(signal); }
+
+  [[nodiscard]] Step step() const { return step_; }
+  // Only after kRunning.
+  [[nodiscard]] const Quit& quit() const { return quit_; }
+  // The last that was started.
+  [[nodiscard]] const World& world() const { return machine_.world(); }
+  [[nodiscard]] bool asks_for_requeue() const { return joint_exit_.asks_for_requeue(); }
+  // In kAwaitsNode: tells the job that the ranks are gone for good.
+  void leave_world() { membership_->leave(); }
+  // Ends kAwaitsNode.
+  void go_on();
+
+ private:
+  // world_runner.cpp has these.
+  [[nodiscard]] const WorldState& logged() const { return supervision_.notice().world; }
+  [[nodiscard]] const World& last_world() const;
+  [[nodiscard]] bool is_over(const SetName& world) const;
+  void follow_other_nodes(bool is_output_written);
+  void end_world_when_settled();
+  void let_ranks_go();
+  void look_for_locks(Time now);
+  void follow_rebuilds();
+  void watch_over(const World& world);
+  void serve_watchdog();
+  void hold_back_new_ranks(Lease& lease);
+  void complete(Event& event);
+  void carry_out(const Effect& effect);
+  void start_ranks(const StartRanks& start);
+  void kill_ranks(Time now);
+  void stake_on_flush(Stake least);
+
+  // world_runner_exit.cpp has these.
+  void begin_exit(Quit quit);
+  [[nodiscard]] bool serve_exit();
+  [[nodiscard]] bool must_stay();
+  void take_next_step();
+  [[nodiscard]] bool may_others_be_saving();
+  void report_ranks_cut_short();
+
+  const std::unique_ptr<const Plan> own_plan_;
+  const Plan& plan_ = *own_plan_;
+  ProgressSigns signs_;
+  const NodeServices node_;
+  SupervisorLink& supervision_ = node_.supervision;
+  Output& output_;
+  std::deque<Event> events_;
+  Machine machine_{plan_.policy};
+  Leavers leavers_{plan_, node_.scratch, supervision_};
+  Crew crew_{plan_, node_.scratch, output_, node_.input, leavers_, events_};
+  Gate gate_{plan_, node_.scratch, output_, events_};
+  World rebuilt_;  // in place, the last that our ranks have met on
+  std::optional<Watchdog> watchdog_;
+  JointExit joint_exit_{plan_};
+  EarlyFinish early_finish_{plan_, machine_.world(), supervision_};
+  PeerWaits peer_waits_{plan_, machine_.world(), crew_, supervision_};
+  std::unique_ptr<Membership> membership_;
+
+  std::set<int> owed_to_crew_;  // signals, until the bystander has told who else had them
+  Time look_for_locks_at_;
+  bool awaits_fence_ = false;                    // by the last Tick
+  bool was_port_taken_ = false;                  // as the last world began
+  bool were_ranks_cut_short_ = false;            // in the last world
+  bool has_ended_ = false;                       // the Machine has been given a JobEnded
+  std::optional<std::pair<End, Time>> due_end_;  // to go to the log, by that time at the latest
+
+  Step step_ = Step::kRunning;
+  Quit quit_;
+  Time stays_until_;             // in the present step
+  bool is_interrupted_ = false;  // by SIGINT, after the Machine had quit
+};
+
+}  // namespace pset::launch
