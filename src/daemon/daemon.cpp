@@ -19,6 +19,13 @@ constexpr Duration kStall = 5ms;
 // `timeout` and wrappers pass on a signal that the daemon has had already.
 constexpr Duration kEchoTime = 500ms;
 
+// What the reply to the request is to tell.
+admin::GetStatus question_in(const admin::Request& request) {
+  if (const auto* get = std::get_if<admin::GetStatus>(&request)) return *get;
+  const auto* submit = std::get_if<admin::Submit>(&request);
+  return {.world = submit != nullptr ? submit->world : ""};
+}
+
 }  // namespace
 
 Daemon::Daemon(uv_loop_t* loop, std::shared_ptr<const DaemonOptions> options)
@@ -33,8 +40,9 @@ Daemon::Daemon(uv_loop_t* loop, std::shared_ptr<const DaemonOptions> options)
       metrics_(loop, {.max_request_bytes = kMaxHttpRequestBytes,
                       .terminator = "\r\n\r\n",
                       .on_request = [this](ExchangeId id, std::string_view request) {
-                        metrics_.reply(id, metrics_response(request, status({.roster = true}),
-                                                            runner_->last_repair()));
+                        metrics_.reply(
+                            id, metrics_response(request, status({.roster = true, .worlds = true}),
+                                                 runner_->last_repair()));
                       }}) {}
 
 Result<> Daemon::run(DirectoryLock lock) {
@@ -179,9 +187,8 @@ void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
     return admin_.reply(
         id, admin::with_banner(admin::Reply(entries_after(runner_->node(), read->after))));
   }
-  const auto* get = request ? std::get_if<admin::GetStatus>(&*request) : nullptr;
-  const auto answer = [this, id,
-                       asked = get != nullptr ? *get : admin::GetStatus()](const Result<>& fate) {
+  const auto answer = [this, id, asked = request ? question_in(*request) : admin::GetStatus()](
+                          const Result<>& fate) {
     admin_.reply(
         id, admin::with_banner(fate ? admin::Reply(status(asked))
                                     : admin::Failure{fate.error().status, fate.error().message}));
@@ -230,8 +237,7 @@ admin::Status Daemon::status(const admin::GetStatus& asked) const {
                        runner_->is_unsure(),
                        runner_->end_nearby(),
                        runner_->next_run_shows()};
-  add_node_status(status, runner_->node(), current_time(), asked.roster);
-  if (status.flush.open && !asked.tar_files) status.flush.open->files.clear();
+  add_node_status(status, runner_->node(), current_time(), asked);
   if (status.self && !status.disk_error.empty()) status.voteless.set(*status.self);
   status.counters.retransmissions = runner_->transport().count_retransmissions();
   status.last_read = runner_->last_read(asked.spare);

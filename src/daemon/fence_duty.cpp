@@ -16,12 +16,26 @@ std::optional<NodeId> find_fencer(const Directory& directory, const std::string&
   return unfenced;
 }
 
+// With many worlds one launcher fences for all, since the unfenced nodes are the job's.
+std::optional<NodeId> find_fencer_among_worlds(const Directory& directory) {
+  std::optional<NodeId> unfenced;
+  for (const auto& [name, record] : directory.worlds()) {
+    const std::optional<NodeId> found = record.end ? std::nullopt : find_fencer(directory, name);
+    if (found && !directory.unfenced().nodes().test(*found)) return found;
+    if (!unfenced) unfenced = found;
+  }
+  return unfenced;
+}
+
 }  // namespace
 
 supervision::FenceDuty fence_duty(const Node& node, const std::string& set) {
   const Directory& directory = node.directory();
   if (set.empty() || directory.unfenced().nodes().empty() || directory.ended()) return {};
-  if (!node.self() || find_fencer(directory, set) != node.self()) return {};
+  const std::optional<NodeId> fencer = directory.declares_worlds()
+                                           ? find_fencer_among_worlds(directory)
+                                           : find_fencer(directory, set);
+  if (!fencer || fencer != node.self()) return {};
   supervision::FenceDuty duty{.due = directory.unfenced().due()};
   duty.due.nodes.for_each([&](NodeId seat) {
     const std::string& name = node.roster().host(seat).name;

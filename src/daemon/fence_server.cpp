@@ -150,11 +150,23 @@ void FenceServer::hang_up(fence::ClientId client, const Error& error) {
 
 // ---- What the machine asks ----
 
+// The end of a world deletes its set. Its ranks still have their grace, as at the end of a job, and
+// need a last fence to get through MPI_Finalize.
 bool FenceServer::is_superseded(const SetName& set) const {
   const View& view = node_.directory().view();
   const Version last = view.last_version(set.name);
-  if (!view.find(set.name)) return last >= set.version;
+  if (!view.find(set.name)) return last >= set.version && !(has_ended(set) && find_placed(set));
   return last > set.version && !is_parting(set);
+}
+
+bool FenceServer::has_ended(const SetName& set) const {
+  const WorldRecord* world = node_.directory().world(set.name);
+  return world != nullptr && world->end;
+}
+
+FenceServer::Placed* FenceServer::find_placed(const SetName& set) const {
+  const auto found = placed_.find(set.name);
+  return found != placed_.end() && found->second.set->id == set ? &found->second : nullptr;
 }
 
 // Signalled launchers leave as soon as their ranks are through the last barrier, which makes a new
@@ -162,19 +174,21 @@ bool FenceServer::is_superseded(const SetName& set) const {
 // what they write after MPI_Finalize. So those fences last until the next world has met.
 bool FenceServer::is_parting(const SetName& set) const {
   const Directory& directory = node_.directory();
-  if (!placed_ || placed_->id != set || directory.view().meetings(set.name) > 0) return false;
-  if (is_parting_) return true;
+  Placed* placed = find_placed(set);
+  if (placed == nullptr || directory.view().meetings(set.name) > 0) return false;
+  if (placed->is_parting) return true;
   const Family launchers = family_named(kLaunchersFamily);
-  for_each_number(placed_->members.runs(), [&](uint32_t number) {
+  for_each_number(placed->set->members.runs(), [&](uint32_t number) {
     const ProcessId id(number);
     if (directory.processes().departure(id) == Cause::kRejoined)
-      is_parting_ = directory.family_of(id) == launchers;
+      placed->is_parting = directory.family_of(id) == launchers;
   });
-  return is_parting_;
+  return placed->is_parting;
 }
 
 Result<std::optional<fence::Place>> FenceServer::place_in(const SetName& set) const {
-  const SetPointer current = node_.directory().view().find(set.name);
+  const Placed* placed = has_ended(set) ? find_placed(set) : nullptr;
+  const SetPointer current = placed ? placed->set : node_.directory().view().find(set.name);
   const std::optional<NodeId> self = node_.self();
   if (!current || current->id != set || !self) return std::nullopt;
   const std::vector<NodeId> nodes =
@@ -182,8 +196,9 @@ Result<std::optional<fence::Place>> FenceServer::place_in(const SetName& set) co
   if (!std::ranges::binary_search(nodes, *self)) {
     return fail(PSET_BAD_ARGUMENT, "this node has no member of {}@{}", set.name, set.version.value);
   }
-  placed_ = current;
-  is_parting_ = false;
+  const std::set<std::string_view> in_use = machine_.sets();
+  std::erase_if(placed_, [&](const auto& one) { return !in_use.contains(one.first); });
+  placed_[set.name] = {current};
   return fence::place_among(nodes, *self, node_.roster());
 }
 

@@ -33,13 +33,20 @@ class FenceServer final : private fence::Surroundings {
     Descriptor socket;
     std::optional<ReadWatch> watch;
   };
+  // The last version of a set that has entered a fence.
+  struct Placed {
+    SetPointer set;
+    bool is_parting = false;  // one of its launchers has left in order
+  };
 
   [[nodiscard]] bool is_superseded(const SetName& set) const override;
+  [[nodiscard]] bool has_ended(const SetName& set) const override;
   [[nodiscard]] Result<std::optional<fence::Place>> place_in(const SetName& set) const override;
   [[nodiscard]] Result<std::shared_ptr<fence::Store>> new_store() override;
   [[nodiscard]] Digest digest_of(std::string_view packet) const override;
   [[nodiscard]] bool repair_looms(Time now) const override;
 
+  [[nodiscard]] Placed* find_placed(const SetName& set) const;
   [[nodiscard]] bool is_parting(const SetName& set) const;
   void send(Time now, std::vector<fence::Send> sends);
 
@@ -55,8 +62,7 @@ class FenceServer final : private fence::Surroundings {
   // Results that the machine has let go of. Freeing one takes a while, so it waits its turn.
   std::vector<Descriptor> spent_;
   Time free_at_;
-  mutable SetPointer placed_;        // the last world that has entered a fence
-  mutable bool is_parting_ = false;  // one of its launchers has left in order
+  mutable std::map<std::string, Placed> placed_;  // by the set's name
   fence::Machine machine_{*this};
   Descriptor listener_;
   std::optional<ReadWatch> listening_;

@@ -5,6 +5,8 @@ namespace {
 
 class Page {
  public:
+  using Samples = std::vector<std::pair<std::string, int64_t>>;
+
   void gauge(std::string_view name, uint64_t value, std::string_view help) {
     add(name, "gauge", value, help);
   }
@@ -13,6 +15,15 @@ class Page {
     for (size_t stage = 0; stage < times.size(); ++stage) {
       text_ += fmt::format("pset_{}{{stage=\"{}\"}} {}\n", name, RepairStages::kNames.at(stage),
                            std::chrono::duration<double>(times[stage]).count());
+    }
+  }
+  // An empty name gives no label. A set's name has no character that would need an escape.
+  void by_world(std::string_view name, std::string_view type, const Samples& samples,
+                std::string_view help) {
+    if (!samples.empty()) declare(name, type, help);
+    for (const auto& [world, value] : samples) {
+      const std::string label = world.empty() ? "" : fmt::format("{{world=\"{}\"}}", world);
+      text_ += fmt::format("pset_{}{} {}\n", name, label, value);
     }
   }
   void counter(std::string_view name, uint64_t value, std::string_view help) {
@@ -87,20 +98,39 @@ void add_repair(Page& page, const RepairStages& repair) {
     page.gauge("repair_slowest_node", repair.slowest->value, "The last to come to its meeting.");
 }
 
-void add_world(Page& page, const admin::Status& status) {
-  constexpr std::chrono::seconds kSecond{1};
-  const WorldState& world = status.world;
-  if (world.set.name.empty()) return;
-  page.gauge("world_running", world.current, "1 while the launchers' MPI world is current.");
-  page.counter("world_restarts", world.restarts, "Worlds before the last.");
-  page.gauge("world_start_time_seconds", world.began_at / kSecond, "When the last world met.");
-  if (world.reports != 0) {
-    page.gauge("progress_time_seconds", (world.reported_at - world.quiet) / kSecond,
-               "When that world last made progress, as far as the log knows.");
-  }
-  if (!status.checkpoint) return;
-  page.gauge("checkpoint_time_seconds", status.checkpoint->time / kSecond,
-             "When the last checkpoint was committed.");
+// The one world of a job that declares none has no label. An ended world has only its last counts.
+void add_worlds(Page& page, const admin::Status& status) {
+  using Value = std::optional<int64_t>;
+  using World = const WorldRecord&;
+  const auto add = [&](const char* name, const char* type, const char* help, auto value_of) {
+    Page::Samples samples;
+    for (World world : status.worlds) {
+      if (const Value value = value_of(world))
+        samples.emplace_back(status.declares_worlds ? world.name() : "", *value);
+    }
+    page.by_world(name, type, samples, help);
+  };
+  const auto seconds = [](bool is_known, Duration time) {
+    return is_known ? Value(time / std::chrono::seconds(1)) : Value();
+  };
+  add("world_running", "gauge", "1 while the launchers' MPI world is current.",
+      [](World world) { return world.end ? Value() : Value(world.state.current); });
+  add("world_restarts_total", "counter", "Worlds before the last.",
+      [](World world) { return Value(world.state.restarts); });
+  add("world_exit_status", "gauge", "The status with which a declared world has ended.",
+      [](World world) { return world.end ? Value(world.end->status) : Value(); });
+  add("world_start_time_seconds", "gauge", "When the last world met.", [&](World world) {
+    return seconds(!world.end && !world.state.set.name.empty(), world.state.began_at);
+  });
+  add("progress_time_seconds", "gauge",
+      "When that world last made progress, as far as the log knows.", [&](World world) {
+        const WorldState& state = world.state;
+        return seconds(!world.end && state.reports != 0, state.reported_at - state.quiet);
+      });
+  add("checkpoint_time_seconds", "gauge", "When the last checkpoint was committed.",
+      [&](World world) {
+        return world.checkpoint ? seconds(!world.end, world.checkpoint->time) : Value();
+      });
 }
 
 std::string response(std::string_view status, std::string_view body) {
@@ -123,7 +153,7 @@ std::string metrics_response(std::string_view request, const admin::Status& stat
     add_agreement(page, status);
     add_directory(page, status);
     add_repair(page, last_repair);
-    add_world(page, status);
+    add_worlds(page, status);
   }
   return response("200 OK", page.text());
 }

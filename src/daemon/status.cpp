@@ -45,15 +45,34 @@ bool has_launched_process(NodeId node, const Directory& directory) {
   });
 }
 
+// A flush has a tar file for each node, so most callers are spared that list.
+WorldRecord copy_of(const WorldRecord& record, const admin::GetStatus& asked) {
+  WorldRecord copy = record;
+  if (copy.flush.open && !asked.tar_files) copy.flush.open->files.clear();
+  return copy;
+}
+
+void add_worlds(admin::Status& status, const Directory& directory, const admin::GetStatus& asked) {
+  status.declares_worlds = directory.declares_worlds();
+  const WorldRecord* named = directory.world(asked.world);
+  for (const auto& [name, record] : directory.worlds()) {
+    if (asked.worlds || &record == named) status.worlds.push_back(copy_of(record, asked));
+    if (record.end && !record.flush.is_settled(Occasion::kEnd)) status.owed_flushes.push_back(name);
+  }
+  WorldRecord one = copy_of(named != nullptr ? *named : directory.only_world(), asked);
+  status.input = one.input;
+  status.in_memory = std::move(one.in_memory);
+  status.flush = std::move(one.flush);
+  status.world = std::move(one.state);
+  status.checkpoint = one.checkpoint;
+  status.on_disk = one.on_disk;
+}
+
 void add_directory(admin::Status& status, const Directory& directory) {
   status.epoch = directory.view().epoch();
   status.live = directory.live_count();
   status.spares = directory.spare_count();
   status.held = directory.held();
-  status.input = directory.input();
-  status.world = directory.world();
-  status.checkpoint = directory.checkpoint();
-  status.on_disk = directory.on_disk();
   if (status.self) status.keeper = keeper_on(*status.self, directory);
   if (!directory.layout().sets.empty()) {
     admin::SlotsBefore& before = status.slots_before.emplace();
@@ -64,8 +83,6 @@ void add_directory(admin::Status& status, const Directory& directory) {
       before.slots += count;
     }
   }
-  status.in_memory = directory.in_memory();
-  status.flush = directory.flush();
   status.drained = directory.drained();
   status.ended = directory.concluded();
   if (!status.ended) status.ending = directory.ended();
@@ -105,9 +122,11 @@ std::vector<admin::Seat> list_seats(const Roster& roster, const Directory& direc
 
 }  // namespace
 
-void add_node_status(admin::Status& status, const Node& node, Time now, bool with_roster) {
+void add_node_status(admin::Status& status, const Node& node, Time now,
+                     const admin::GetStatus& asked) {
   add_agreement(status, node.status(now));
   add_directory(status, node.directory());
+  add_worlds(status, node.directory(), asked);
   status.deserted = status.standstill && !has_members(node.directory().view());
   status.hindrance = hindrance_of(node.directory(), status.stuck, status.deserted);
   status.settings = node.settings();
@@ -120,7 +139,7 @@ void add_node_status(admin::Status& status, const Node& node, Time now, bool wit
   status.drained = status.drained & node.roster().voters();
   status.supervised = status.supervised & node.roster().voters();
   status.absent = node.roster().absent();
-  if (!with_roster) return;
+  if (!asked.roster) return;
   status.roster = list_seats(node.roster(), node.directory());
   // Unless the job is held, a late node soon answers or loses its spares.
   const auto wall_time = std::chrono::system_clock::now().time_since_epoch();

@@ -6,7 +6,8 @@
 
 namespace pset {
 
-void add_node_status(admin::Status& status, const Node& node, Time now, bool with_roster);
+void add_node_status(admin::Status& status, const Node& node, Time now,
+                     const admin::GetStatus& asked);
 
 // As many as make a short turn of the loop.
 [[nodiscard]] admin::Entries entries_after(Node& node, Index after);

@@ -23,6 +23,24 @@ int64_t count_left(const Report& report) {
                             &supervision::Rank::standing);
 }
 
+// Its cost follows the node's worlds, and not the job's.
+std::vector<supervision::WorldNews> news_of_worlds(const Node& node, const Report& report) {
+  const Directory& directory = node.directory();
+  if (!directory.declares_worlds()) return {};
+  std::vector<const WorldRecord*> records;
+  if (const std::optional<NodeId> self = node.self()) records = directory.worlds_on(*self);
+  for (const std::string& name : report.worlds) {
+    if (const WorldRecord* record = directory.world(name)) records.push_back(record);
+  }
+  std::ranges::sort(records, {}, &WorldRecord::name);
+  records.erase(std::unique(records.begin(), records.end()), records.end());
+  std::vector<supervision::WorldNews> news;
+  news.reserve(records.size());
+  for (const WorldRecord* record : records)
+    news.push_back({record->terms, record->state, record->end});
+  return news;
+}
+
 }  // namespace
 
 void SupervisorServer::listen(Descriptor listener) {
@@ -232,11 +250,12 @@ void SupervisorServer::notify(Time now, bool logged, bool news) {
                 .concluded = directory.concluded(),
                 .clock_offset = node_.clock_offset(),
                 .held = directory.held(),
-                .world = directory.world()};
+                .world = directory.only_world().state};
   if (directory.ended() && directory.job_status().loss())
     notice.unreported = directory.job_status().awaited().count();
   // The midst of a replay would show members that have since been replaced.
-  if (node_.is_replaying()) return;
+  if (node_.is_replaying()) return announced_.clear();
+  // Declared worlds change only with an entry, which is news, so a quiet step need not read them.
   const std::string shared = encode(notice);
   if (std::exchange(announced_, shared) == shared && !news) return;
   programs_.update(directory);
@@ -253,6 +272,7 @@ void SupervisorServer::notify(Time now, bool logged, bool news) {
     if (!connection.report) continue;
     notice.number = connection.report->number;
     notice.ranks = connection.report->ranks;
+    notice.worlds = news_of_worlds(node_, *connection.report);
     notice.fence = fence_duty(node_, connection.report->fenced_set);
     if (!connection.channel.send(notice)) retry_at_ = now + kRetryInterval;
   }

@@ -11,8 +11,8 @@
 
 namespace pset::fence {
 
-// The oldest is forgotten, like any lost packet.
-constexpr size_t kMaxEarlyStreams = kMaxWorlds * kFanout;
+// The oldest is forgotten, like any lost packet. This is room for 256 worlds that start at once.
+constexpr size_t kMaxEarlyStreams = 256 * kFanout;
 constexpr size_t kMaxEarlyBytes = 8 << 10;  // of one
 
 struct EarlyStream {

@@ -82,7 +82,7 @@ Effects Machine::flush(Time now) {
 
 Result<> Machine::advance(Time now, Series& series, Step& step) {
   const SetName& set = series.world.set;
-  if (around_.is_superseded(set)) {
+  if (around_.is_superseded(set) || (series.client == ClientId() && around_.has_ended(set))) {
     return fail(PSET_SUPERSEDED, "{}@{} is no longer current", set.name, set.version.value);
   }
   if (Result<> begun = begin_fences(now, series); !begun) return begun;
@@ -138,6 +138,12 @@ bool Machine::owes_result() const {
     return std::ranges::any_of(series.fences,
                                [](const auto& each) { return each.second.owes_result(); });
   });
+}
+
+std::set<std::string_view> Machine::sets() const {
+  std::set<std::string_view> names;
+  for (const Series& series : series_) names.insert(series.world.set.name);
+  return names;
 }
 
 Time Machine::deadline() const {

@@ -8,6 +8,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "fence/fence.hpp"
 
@@ -35,6 +36,8 @@ class Surroundings {
  public:
   virtual ~Surroundings() = default;
   [[nodiscard]] virtual bool is_superseded(const SetName& set) const = 0;
+  // The set's world has ended, so its fences last only while a launcher is still in them.
+  [[nodiscard]] virtual bool has_ended(const SetName& /*set*/) const { return false; }
   // For a version that is not superseded. Nothing if the daemon has yet to learn of it.
   [[nodiscard]] virtual Result<std::optional<Place>> place_in(const SetName& set) const = 0;
   [[nodiscard]] virtual Result<std::shared_ptr<Store>> new_store() = 0;
@@ -56,6 +59,8 @@ class Machine {
   [[nodiscard]] Time deadline() const;
   // As a Fence's, for any of them.
   [[nodiscard]] bool owes_result() const;
+  // The names of the sets that it has fences of.
+  [[nodiscard]] std::set<std::string_view> sets() const;
 
  private:
   struct Series {

@@ -7,7 +7,8 @@ namespace pset::fence {
 
 constexpr size_t kMaxPartBytes = size_t{1} << 20;     // from one node
 constexpr size_t kMaxResultBytes = size_t{64} << 20;  // from all, counting 8 more for each node
-constexpr size_t kMaxWorlds = 8;                      // on one node, at one time
+// On one node, at one time. Each of a launcher's 1,024 slots may be in a world with two series.
+constexpr size_t kMaxWorlds = 2048;
 
 struct World {
   SetName set;         // its members' nodes take part

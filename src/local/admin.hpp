@@ -14,7 +14,7 @@
 #include "directory/request.hpp"
 #include "directory/reserves.hpp"
 #include "directory/wholeness.hpp"
-#include "directory/world_state.hpp"
+#include "directory/world_record.hpp"
 #include "local/admin_socket.hpp"
 #include "wire/counters.hpp"
 
@@ -25,7 +25,9 @@ struct GetStatus {
   bool roster = false;     // also fill in Status::roster and reserves
   ProcessId spare;         // of which to fill in Status::last_read
   bool tar_files = false;  // also fill in those of the open flush
-  PSET_FIELDS(roster, spare, tar_files)
+  std::string world;       // of which to fill in the record, and Status::input to on_disk
+  bool worlds = false;     // fill in the records of all worlds
+  PSET_FIELDS(roster, spare, tar_files, world, worlds)
 };
 
 // Mints a job id and begins the job. Answered when its fate is known, which can take `patience`
@@ -53,7 +55,8 @@ struct Submit {
                WorldNote, Swap, DeclareKeeper, NodesFenced, FlushNote, StartWorld, EndWorld>
       action;
   Duration patience{};  // for slow disks: it waits so long for the outcome, while it has a quorum
-  PSET_FIELDS(action, patience)
+  std::string world;    // for the reply, as in GetStatus
+  PSET_FIELDS(action, patience, world)
 };
 
 // This daemon alone answers and exits, as on SIGTERM.
@@ -172,6 +175,11 @@ struct Status {
   std::optional<End> ending;          // the end, while it is provisional
   Bitmap supervised;                  // as JobStatus::awaited()
   bool has_results_at_stake = false;  // on some node, as while a rank that has left still runs
+  bool declares_worlds = false;
+  std::vector<WorldRecord> worlds;        // those that were asked for and exist, in byte order
+  std::vector<std::string> owed_flushes;  // the ended worlds whose last flush is still to come
+  // The next six are of the world that was asked for by name, or of the only one of a job that
+  // declares none.
   std::optional<InputMark> input;
   std::optional<MemoryCheckpoint> in_memory;
   FlushState flush;
@@ -194,7 +202,7 @@ struct Status {
               listed, seats, since_in_touch, hindrance, voteless, unsure, end_nearby,
               next_run_shows, last_read, input, stays_for_ranks, ending, supervised, slots_before,
               in_memory, world, checkpoint, on_disk, keeper, standstill, deserted,
-              has_results_at_stake, flush)
+              has_results_at_stake, flush, declares_worlds, worlds, owed_flushes)
 };
 
 struct Failure {

@@ -2,9 +2,21 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
 namespace pset::supervision {
+
+const WorldNews* Notice::find(std::string_view name) const {
+  const auto name_of = [](const WorldNews& news) -> std::string_view { return news.terms.set; };
+  const auto found = std::ranges::lower_bound(worlds, name, {}, name_of);
+  return found != worlds.end() && found->terms.set == name ? &*found : nullptr;
+}
+
+const WorldState& Notice::state_of(std::string_view name) const {
+  const WorldNews* news = find(name);
+  return news != nullptr ? news->state : world;
+}
 
 std::optional<std::string> Channel::receive() {
   std::array<char, 4096> bytes{};

@@ -9,6 +9,7 @@
 
 #include "base/descriptor.hpp"
 #include "directory/world_state.hpp"
+#include "directory/world_terms.hpp"
 #include "local/ring.hpp"
 
 namespace pset::supervision {
@@ -55,10 +56,11 @@ struct Report {
   std::optional<End> loss;
   std::optional<RankExit> exit;  // to be logged
   std::vector<Rank> ranks;
-  std::string memo;        // the last that a Notice had
-  Runs finished;           // as in Supervision; logged with the next stake or exit
-  std::string fenced_set;  // the set of a launcher that has a --fence-command
-  PSET_FIELDS(number, job, stake, loss, exit, ranks, memo, finished, fenced_set)
+  std::string memo;                 // the last that a Notice had
+  Runs finished;                    // as in Supervision; logged with the next stake or exit
+  std::string fenced_set;           // the set of a launcher that has a --fence-command
+  std::vector<std::string> worlds;  // to tell of, even if they have ended or left this node
+  PSET_FIELDS(number, job, stake, loss, exit, ranks, memo, finished, fenced_set, worlds)
 };
 
 // The unfenced nodes, for the one launcher that is to run its --fence-command. Empty for all
@@ -67,6 +69,14 @@ struct FenceDuty {
   NodesFenced due;
   std::vector<std::string> hosts;  // the names of those nodes
   PSET_FIELDS(due, hosts)
+};
+
+// What launchers need of a declared world's record.
+struct WorldNews {
+  WorldTerms terms;
+  WorldState state;
+  std::optional<End> end;
+  PSET_FIELDS(terms, state, end)
 };
 
 // From the daemon.
@@ -80,13 +90,21 @@ struct Notice {
   std::vector<Rank> ranks;
   Duration clock_offset{};  // see Node::clock_offset()
   bool held = false;
-  WorldState world;
+  WorldState world;  // of a job that declares no worlds
   std::string memo;  // to keep for the next daemon; see daemon/missing_supervisors.hpp
   // Once the job has ended and has a loss: how many nodes' supervisors have yet to report.
   std::optional<uint32_t> unreported;
   FenceDuty fence;
+  // The declared worlds that have a slot on this node, and those that the Report names. They are in
+  // byte order.
+  std::vector<WorldNews> worlds;
+
+  // Null unless it is among `worlds`.
+  [[nodiscard]] const WorldNews* find(std::string_view name) const;
+  // Serves both kinds of job. The state of a declared world that is not among `worlds` is empty.
+  [[nodiscard]] const WorldState& state_of(std::string_view name) const;
   PSET_FIELDS(number, logged, job, in_touch, ended, concluded, ranks, clock_offset, held, world,
-              memo, unreported, fence)
+              memo, unreported, fence, worlds)
 };
 
 // One end of the socket. It never blocks, and a slow reader misses only outdated messages.

@@ -63,6 +63,17 @@ void SupervisorLink::claim(size_t rank, const supervision::Program& program) {
   ask();
 }
 
+void SupervisorLink::follow_world(std::string name) {
+  report_.worlds.push_back(std::move(name));
+  ask();
+}
+
+void SupervisorLink::unfollow_world(std::string_view name) {
+  const auto found = std::ranges::find(report_.worlds, name);
+  if (found != report_.worlds.end()) report_.worlds.erase(found);
+  ask();
+}
+
 void SupervisorLink::serve(Time now) {
   if (!channel_ && !notice_.concluded && now >= connect_at_) {
     connect_at_ = now + kConnectInterval;

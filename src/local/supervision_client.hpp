@@ -29,6 +29,10 @@ class SupervisorLink {
   void claim(size_t rank, const supervision::Program& program);
   // From now on the daemon may give a FenceDuty, if this node has a member of that set.
   void offer_to_fence(std::string set) { report_.fenced_set = std::move(set); }
+  // Notices tell of a followed world even once it has ended, or has no slot on this node. Each
+  // follow_world() needs an unfollow_world() of its own.
+  void follow_world(std::string name);
+  void unfollow_world(std::string_view name);
   // Makes is_current() false until the daemon has looked again.
   void ask() { ++report_.number; }
 

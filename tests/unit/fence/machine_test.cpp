@@ -251,7 +251,7 @@ TEST(Fence, ASecondLauncherTakesOverAndWorldsAreLimited) {
   network.run(1ms);
   EXPECT_EQ(station.errors.size(), 2);
   EXPECT_THAT(station.errors.at(kClient).message, HasSubstr("another launcher"));
-  EXPECT_THAT(station.errors.at(ClientId(kMaxWorlds + 2)).message, HasSubstr("8 worlds"));
+  EXPECT_THAT(station.errors.at(ClientId(kMaxWorlds + 2)).message, HasSubstr("2048 worlds"));
   EXPECT_EQ(station.stores_held(), kMaxWorlds);
 }
 
