@@ -123,8 +123,9 @@ void Input::run() {
 }
 
 bool Input::agree_with_log() {
-  Result<admin::Status> status = admin::call(dir_, admin::GetStatus{}, kCallLimit);
-  for (; !status; status = admin::call(dir_, admin::GetStatus{}, kCallLimit)) {
+  const admin::GetStatus question{.world = world_.name};
+  Result<admin::Status> status = admin::call(dir_, question, kCallLimit);
+  for (; !status; status = admin::call(dir_, question, kCallLimit)) {
     if (!pause(kLongestPause)) return false;
   }
   logged_ = status->input;
@@ -173,7 +174,7 @@ bool Input::log_mark(const InputMark& mark) {
        !done && done.error().status != PSET_ENDED;) {
     if (!pause(kLongestPause)) return false;
     // On slow disks a request that timed out may have been committed since.
-    done = admin::call(dir_, admin::GetStatus{}, kCallLimit);
+    done = admin::call(dir_, admin::GetStatus{.world = world_.name}, kCallLimit);
     if (!done || !is_it(done->input)) done = admin::call(dir_, request, kCallLimit);
   }
   logged_ = mark;
