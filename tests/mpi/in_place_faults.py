@@ -6,7 +6,9 @@ import os
 import signal
 import time
 
-from launched_job import eventually, state_of
+from launched_job import Failed, eventually, state_of
+
+EXIT_NO_QUORUM = 3
 
 
 def signal_a_rank(job, dice, number):
@@ -84,8 +86,11 @@ def cut(job, dice):
     old_ranks = node.ranks().values()
     other = next(one for one in job.nodes if one.alive and one is not node)
 
-    def count_processes():  # pset status fails during a slow election, but still tells
-        return json.loads(job.pset("status", "--json", node=other).stdout)["processes"]
+    def count_processes():  # during a slow election pset status has no quorum, but still tells
+        answer = job.pset("status", "--json", node=other)
+        if answer.returncode not in (0, EXIT_NO_QUORUM):
+            raise Failed(f"pset status: {answer.stdout}{answer.stderr}")
+        return json.loads(answer.stdout)["processes"]
 
     processes = count_processes()
     node.cut()

@@ -45,9 +45,14 @@ class Chain:
         return sorted(self.folder.glob(f"*-{number}-*/*.tar"))
 
     def contents(self):
-        """Leaves drafts out, since the job's end may stop a helper that has just made one."""
-        return {path: path.is_file() and path.read_bytes() for path in self.folder.rglob("*")
-                if not path.name.startswith(".draft-")}
+        return {path: path.is_file() and path.read_bytes() for path in self.folder.rglob("*")}
+
+    def contents_but_probes(self):
+        """A helper lists `index` or `runs` after making and removing an empty draft there, and a
+        job's end may stop it in between."""
+        probes = {*self.folder.glob("index/.draft-*"), *self.folder.glob("runs/.draft-*")}
+        return {path: held for path, held in self.contents().items()
+                if held != b"" or path not in probes}
 
 
 def found(job):

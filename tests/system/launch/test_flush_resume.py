@@ -47,9 +47,9 @@ def test_a_job_does_not_start_over_because_of_damage(chain, harm):
         index.unlink()
     else:
         flip(index if harm == "the index" else chain.tar_files(10)[0], 40)
-    before = chain.contents()
+    before = chain.contents_but_probes()
     assert chain.run()[0] == 1
-    assert chain.contents() == before
+    assert chain.contents_but_probes() == before
 
 
 @pytest.mark.parametrize("layout", [LAYOUT.replace('"4-5"', '"4-6"'),
@@ -57,10 +57,10 @@ def test_a_job_does_not_start_over_because_of_damage(chain, harm):
                          ids=["size", "roles"])
 def test_another_shape_is_refused_and_changes_nothing(chain, layout):
     chain.fill(10)
-    before = chain.contents()
+    before = chain.contents_but_probes()
     status, errors = chain.run(layout=layout)
     assert status == 2 and "pset unpack" in errors, errors
-    assert chain.contents() == before
+    assert chain.contents_but_probes() == before
 
 
 def test_a_folder_whose_parent_is_missing_ends_the_job_at_its_start(chain, tmp_path):
