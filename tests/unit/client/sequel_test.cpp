@@ -79,6 +79,18 @@ TEST_F(Sequel, NoMeetingSinceTheOutageSparesARebuildItsNewVersion) {
   EXPECT_EQ(sent<Renew>().size(), 1U);
 }
 
+// A program may check its component's set, and then rebuild on the union, whose members work on.
+TEST_F(Sequel, ARebuildAsksForANewVersionWhicheverSetWasCheckedOutOfTouch) {
+  Change component = version(1);
+  component.sets[0].set.name = "b";
+  component.sets[0].epoch = Epoch(2);
+  client.learn(entry(component));
+  EXPECT_EQ(status(start(WaitCall{})), PSET_OK);
+  EXPECT_EQ(client.advise(now, *members[0], {"b", Version(1)}), PSET_STATE_OUT_OF_TOUCH);
+  start(RebuildCall{"a"});
+  EXPECT_EQ(sent<Renew>().size(), 1U);
+}
+
 TEST_F(Sequel, ARebuildOutOfTouchSkipsAMeetingOfAVersionThatIsGone) {
   EXPECT_EQ(try_once(meet), PSET_TIMED_OUT);
   lose_touch();
