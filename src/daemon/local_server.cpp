@@ -230,9 +230,10 @@ class LocalServer::Server {
     }
     std::ranges::sort(woken);
     woken.erase(std::unique(woken.begin(), woken.end()), woken.end());
-    if ((wakes_all && !connections_.empty()) || 2 * woken.size() > connections_.size()) {
-      return bells_.ring();
-    }
+    // Ringing for all is cheaper than waking most one by one, but a follower must sleep on.
+    const bool is_for_all = desk_.has_followers() ? woken.size() >= connections_.size()
+                                                  : 2 * woken.size() > connections_.size();
+    if ((wakes_all && !connections_.empty()) || is_for_all) return bells_.ring();
     for (const ConnectionId id : woken) {
       if (const LocalConnection* connection = find(id)) connection->wake();
     }

@@ -50,6 +50,8 @@ class Desk {
   // Some of the applied entries from `first` on; none if that one is not at hand yet.
   [[nodiscard]] Missed missed_from(Index first);
   [[nodiscard]] Index last_read(ProcessId process) const { return residents_.last_read(process); }
+  // Whether some client has asked to be woken only for certain sets.
+  [[nodiscard]] bool has_followers() const { return !followers_.empty(); }
   // How many of this node's live processes have yet to come back to this daemon.
   [[nodiscard]] size_t unclaimed() const { return residents_.unclaimed(); }
 

@@ -29,6 +29,7 @@ class Followers {
     return wakes_all_ || (has_news_ && followed_.empty());
   }
   [[nodiscard]] bool must_wake_any() const { return wakes_all_ || has_news_ || !woken_.empty(); }
+  [[nodiscard]] bool empty() const { return followed_.empty(); }
   void clear();
 
  private:
