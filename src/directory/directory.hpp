@@ -97,6 +97,10 @@ class Directory {
   [[nodiscard]] std::vector<const WorldRecord*> worlds_on(NodeId node) const;
   // The first to end with a status other than 0; null if none has.
   [[nodiscard]] const WorldRecord* first_failed_world() const { return worlds_.first_failed(); }
+  // Whether each set is a declared world, so that world_of() finds all sets that a process is in.
+  [[nodiscard]] bool has_only_worlds() const {
+    return declares_worlds() && layout_.sets.empty() && view_.totals().sets == worlds_.unended();
+  }
   [[nodiscard]] const WorldTable& world_table() const { return worlds_; }
   // The world of a job that declares none. In any other job it is an empty record.
   [[nodiscard]] const WorldRecord& only_world() const { return worlds_.only(); }

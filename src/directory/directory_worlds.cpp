@@ -92,13 +92,14 @@ void Directory::apply_world_version(WorldRecord& world, const SetPointer& before
   world.state.note_version(is_harmless);
   // A node that has only just come into the set runs none of the world's ranks.
   if (is_harmless) world.state.dispensable.merge(nodes_in(*this, after) - nodes_in(*this, before));
-  if (after && declares_worlds()) world.ranks = after->members.size();
+  if (after && after->members.size() != 0 && declares_worlds()) world.ranks = after->members.size();
   worlds_.note_members(world.name(), before, after);
 }
 
 void Directory::apply_world_meeting(Index index, Duration time, const Met& met) {
   static const Family launchers = family_named(kLaunchersFamily);
   const std::string& name = met.set.name;
+  if (worlds_.meant_by(name).end) return;
   if (WorldRecord* known = world(name) != nullptr ? worlds_.edit(index, name) : nullptr)
     known->state.has_finished = known->state.has_finished || met.set == known->state.set;
   const SetPointer set = met.meeting == 1 ? view_.find(name) : nullptr;

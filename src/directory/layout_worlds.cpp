@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/option_values.hpp"
 #include "directory/id_table.hpp"
 #include "directory/limits.hpp"
 
@@ -35,6 +36,8 @@ std::optional<LayoutFault> find_limit_fault(const WorldLimits& limits) {
     return fault_in("progress_limit", "it must be 0s for none, or from 1s to a year");
   }
   if (auto fault = find_text_fault("restart_on", limits.restart_on.value_or(""))) return fault;
+  if (const auto statuses = parse_statuses(limits.restart_on.value_or("")); !statuses)
+    return fault_in("restart_on", "it " + statuses.error().message);
   return find_text_fault("progress_file", limits.progress_file.value_or(""));
 }
 

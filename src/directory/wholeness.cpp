@@ -142,9 +142,9 @@ End loss_of_supervisor() {
   return {kResultsLost, "results may be lost: nothing has reported how the processes exited"};
 }
 
-std::optional<End> loss_of_a_program(const Directory& directory) {
-  if (directory.world().in_place) return std::nullopt;
-  for (const std::string& name : sets_within(directory.world().set.name, directory.view())) {
+std::optional<End> loss_of_a_program(const Directory& directory, const WorldRecord& world) {
+  if (world.state.in_place) return std::nullopt;
+  for (const std::string& name : sets_within(world.state.set.name, directory.view())) {
     if (const Emptied* emptied = directory.emptied(name); emptied != nullptr && emptied->lost)
       return End{kResultsLost, fmt::format("results are lost: faults took all ranks of {}", name)};
   }
@@ -152,15 +152,35 @@ std::optional<End> loss_of_a_program(const Directory& directory) {
 }
 
 std::optional<End> loss_of_world(const Directory& directory, const End& end) {
-  const WorldState& world = directory.world();
-  if (!end.by_program || end.status != 0 || world.set.name.empty() || world.in_place ||
-      world.current || world.has_finished) {
-    return std::nullopt;
+  if (!end.by_program || end.status != 0) return std::nullopt;
+  for (const auto& [name, world] : directory.worlds()) {
+    const WorldState& state = world.state;
+    if (world.end || world.terms.service || state.set.name.empty() || state.in_place ||
+        state.current || state.has_finished) {
+      continue;
+    }
+    return End{
+        kResultsLost,
+        fmt::format("results may be lost: the world of {} was over when the program ended the job",
+                    to_string(state.set))};
   }
-  return End{
-      kResultsLost,
-      fmt::format("results may be lost: the world of {} was over when the program ended the job",
-                  to_string(world.set))};
+  return std::nullopt;
+}
+
+bool is_short(const WorldRecord& world, const Directory& directory) {
+  if (world.end || world.state.lacks_nodes) return false;
+  const SetPointer set = directory.view().find(world.name());
+  return set && (set->members.vacancies() != 0 || set->members.size() == 0);
+}
+
+bool are_all_worlds_short(const Directory& directory) {
+  bool is_any_short = false;
+  for (const auto& [name, world] : directory.worlds()) {
+    if (world.end || world.terms.service) continue;
+    if (!is_short(world, directory)) return false;
+    is_any_short = true;
+  }
+  return is_any_short;
 }
 
 bool has_members(const View& view) {
@@ -172,7 +192,10 @@ bool has_members(const View& view) {
 
 Hindrance hindrance_of(const Directory& directory, const std::vector<StuckMeeting>& stuck,
                        bool deserted) {
-  if (directory.world().lacks_nodes) return Hindrance::kNone;  // its other ranks are finishing
+  if (directory.declares_worlds())
+    return are_all_worlds_short(directory) ? Hindrance::kVacancy : Hindrance::kNone;
+  // The world's other ranks are finishing.
+  if (directory.only_world().state.lacks_nodes) return Hindrance::kNone;
   const View& view = directory.view();
   bool vacancy = std::ranges::any_of(stuck, [&](const StuckMeeting& meeting) {
     const SetPointer set = view.find(meeting.set.name);

@@ -29,6 +29,11 @@ namespace pset {
 // The job's status then.
 [[nodiscard]] End loss_of_supervisor();
 
+// The world's set lacks a rank that it needs, so no attempt can begin.
+[[nodiscard]] bool is_short(const WorldRecord& world, const Directory& directory);
+// Some world that the job waits for is short, and so are all such worlds.
+[[nodiscard]] bool are_all_worlds_short(const Directory& directory);
+
 enum class Hindrance : uint8_t {
   kNone,
   kVacancy,     // a failed rank has no spare, or members wait at a meeting for one that has left
@@ -37,6 +42,7 @@ enum class Hindrance : uint8_t {
 };
 // Why the job can't go on by itself. A set that has shrunk to nothing does not stop the others.
 // It is `deserted` if no set has a member, and those who were taken out only wait as spares do.
+// A job that declares worlds is hindered only by a vacancy, and only if all of them are short.
 [[nodiscard]] Hindrance hindrance_of(const Directory& directory,
                                      const std::vector<StuckMeeting>& stuck, bool deserted = false);
 [[nodiscard]] bool has_members(const View& view);
@@ -45,9 +51,10 @@ enum class Hindrance : uint8_t {
 [[nodiscard]] std::set<std::string> sets_within(const std::string& name, const View& view);
 
 // If launchers have gone on without one of their world's sets, which faults shrank to nothing.
-[[nodiscard]] std::optional<End> loss_of_a_program(const Directory& directory);
+[[nodiscard]] std::optional<End> loss_of_a_program(const Directory& directory,
+                                                   const WorldRecord& world);
 
-// If a program gives that end with 0 when its launched world is over, and so can't write its
+// If a program gives that end with 0 when a launched world is over, and so can't write its
 // results.
 [[nodiscard]] std::optional<End> loss_of_world(const Directory& directory, const End& end);
 

@@ -6,8 +6,8 @@
 
 namespace pset {
 
-// Times are those of entries. A world that has ended keeps only its terms, times, counts, last
-// checkpoints' numbers and end.
+// Times are those of entries. A world that has ended keeps its terms, times, counts and end, and
+// its checkpoints, since the last of them may have yet to reach the disk.
 struct WorldRecord {
   WorldTerms terms;  // of a world that nobody has declared, only the set is known
   WorldState state;  // of the last attempt that has met

@@ -78,9 +78,7 @@ Result<> WorldTable::end(Index index, Duration time, const EndWorld& ended) {
                   .restarts = last.restarts,
                   .began_at = last.began_at,
                   .has_finished = last.has_finished};
-  world->in_memory.reset();
   world->input.reset();
-  world->flush = {};
   world->suspects = {};
   world->end = ended.end;
   world->ended_at = time;
@@ -94,7 +92,7 @@ Result<> WorldTable::end(Index index, Duration time, const EndWorld& ended) {
 WorldRecord* WorldTable::edit(Index index, const std::string& name) {
   if (!is_declared_ && records_.empty()) return &infer(index, name);
   const auto found = is_declared_ ? records_.find(name) : records_.begin();
-  if (found == records_.end() || found->second.end) return nullptr;
+  if (found == records_.end()) return nullptr;
   found->second.changed_at = index;
   return &found->second;
 }

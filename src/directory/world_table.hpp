@@ -32,8 +32,8 @@ class WorldTable {
   void declare(Index index, Duration time, const Layout& layout);
   [[nodiscard]] Result<> start(Index index, Duration time, const WorldTerms& terms);
   [[nodiscard]] Result<> end(Index index, Duration time, const EndWorld& ended);
-  // The record that meant_by() gives, for the entry to change. Null if that is an ended world or a
-  // name that is not declared.
+  // The record that meant_by() gives, for the entry to change. Null for a name that a job with
+  // declared worlds does not have.
   [[nodiscard]] WorldRecord* edit(Index index, const std::string& name);
   // Gives an undeclared world this name.
   WorldRecord& infer(Index index, const std::string& name);

@@ -6,6 +6,7 @@
 #include <initializer_list>
 
 #include "base/duration.hpp"
+#include "base/option_values.hpp"
 #include "directory/limits.hpp"
 
 namespace pset {
@@ -60,6 +61,20 @@ class Table {
     return *std::move(value);
   }
 
+  [[nodiscard]] std::optional<Duration> duration(std::string_view key) const {
+    return parsed(key, parse_duration, "a duration in quotes, such as \"60s\"");
+  }
+
+  // Whether the key has the second of its two values. The first is its default.
+  [[nodiscard]] bool is_second(std::string_view key, std::string_view first,
+                               std::string_view second) const {
+    const std::string choices = fmt::format("{:?} or {:?}", first, second);
+    const std::optional<std::string> value = get<std::string>(key, choices);
+    if (value && value != first && value != second)
+      refuse(key, fmt::format("expected {}, not {:?}", choices, *value));
+    return value == second;
+  }
+
   [[nodiscard]] Runs ranges(std::string_view key) const {
     return parsed(key, parse_ranges, "ranges in quotes, such as \"0-15,32\"").value_or(Runs());
   }
@@ -110,13 +125,9 @@ Runs read_ranks(const Table& set) {
 }
 
 pset_repair read_repair(const Table& set) {
-  constexpr std::string_view kChoices = R"("replace" or "shrink")";
-  const std::string repair = set.get<std::string>("on_failure", kChoices).value_or("replace");
+  const bool shrinks = set.is_second("on_failure", "replace", "shrink");
   const bool same_launch = set.get<bool>("same_launch", "true or false").value_or(false);
-  if (repair == "replace") return same_launch ? PSET_REPAIR_REPLACE_LAUNCH : PSET_REPAIR_REPLACE;
-  if (repair != "shrink") {
-    set.refuse("on_failure", fmt::format("expected {}, not {:?}", kChoices, repair));
-  }
+  if (!shrinks) return same_launch ? PSET_REPAIR_REPLACE_LAUNCH : PSET_REPAIR_REPLACE;
   if (same_launch) set.refuse("same_launch", "a set that shrinks uses no spares");
   return PSET_REPAIR_SHRINK;
 }
@@ -133,20 +144,99 @@ LayoutSet read_set(const Table& set) {
           read_repair(set), set.get<std::string>("family", "a name in quotes")};
 }
 
-Layout read_layout(const Table& file) {
-  file.allow_only({"startup_limit", "meeting_limit", "spares", "set"});
-  Layout layout;
-  const auto read_limit = [&](std::string_view key, Duration& limit) {
-    limit =
-        file.parsed(key, parse_duration, "a duration in quotes, such as \"60s\"").value_or(limit);
+Result<uint64_t> parse_keep(std::string_view text) {
+  return text == "0" ? Result<uint64_t>(0) : parse_size(text);
+}
+
+WorldTerms read_terms(const Table& world) {
+  const auto text = [&](std::string_view key) {
+    return world.get<std::string>(key, "text in quotes");
   };
-  read_limit("startup_limit", layout.startup_limit);
-  read_limit("meeting_limit", layout.meeting_limit);
+  WorldTerms terms{.program = text("program").value_or(""),
+                   .parameter = text("parameter").value_or(""),
+                   .service = world.get<bool>("service", "true or false").value_or(false),
+                   .ends_job = world.is_second("on_error", "continue", "end-job")};
+  terms.limits = {.keep = world.parsed("keep", parse_keep, "a size in quotes, such as \"16M\""),
+                  .max_crashes = world.integer("max_crashes", 1),
+                  .retry_for = world.duration("retry_for"),
+                  .restart_on = text("restart_on"),
+                  .progress_limit = world.duration("progress_limit"),
+                  .progress_file = text("progress_file")};
+  return terms;
+}
+
+// Each copy has the ranks that follow those of the one before.
+void add_copies(const Table& world, const WorldTerms& terms, const LayoutSet& first,
+                Layout& layout) {
+  world.forbid_beside("copies", {"ranks", "stride"});
+  const auto copies = static_cast<uint32_t>(world.integer("copies", 1).value_or(1));
+  if (layout.sets.size() + copies > kMaxSets)
+    world.refuse("copies", fmt::format("a job has {} sets at most", kMaxSets));
+  const Run ranks = first.ranks.front();
+  if (const uint64_t end = ranks.first + uint64_t{copies} * ranks.count; end > kMaxLayoutRanks) {
+    world.refuse("copies", fmt::format("the last rank would be {}, and a layout's end at {}",
+                                       end - 1, kMaxLayoutRanks - 1));
+  }
+  const size_t digits = std::max<size_t>(2, std::to_string(copies - 1).size());
+  for (uint32_t copy = 0; copy < copies; ++copy) {
+    LayoutSet& set = layout.sets.emplace_back(first);
+    set.name = fmt::format("{}.{:0{}}", first.name, copy, digits);
+    set.ranks.front().first += copy * ranks.count;
+    WorldTerms& one = layout.worlds.emplace_back(terms);
+    one.set = set.name;
+    one.copy = copy;
+    one.group = first.name;
+  }
+}
+
+void add_world(const Table& world, Layout& layout) {
+  world.allow_only({"name", "set", "copies", "ranks", "first", "count", "stride", "on_failure",
+                    "program", "parameter", "service", "on_error", "keep", "max_crashes",
+                    "retry_for", "restart_on", "progress_limit", "progress_file"});
+  world.forbid_beside("set", {"name", "copies", "ranks", "first", "count", "stride", "on_failure"});
+  WorldTerms terms = read_terms(world);
+  const bool has_own_set = !world.has("set");
+  const auto name = world.get<std::string>(has_own_set ? "name" : "set", "a name in quotes");
+  if (!name) world.refuse("name", "every world needs a name, or else a set");
+  terms.set = *name;
+  if (has_own_set) {
+    const LayoutSet set{.name = *name, .ranks = read_ranks(world), .repair = read_repair(world)};
+    if (set.ranks.empty()) world.refuse("ranks", "a world needs ranks, or first and count");
+    if (const Result<> checked = check_name(*name); !checked)
+      world.refuse("name", checked.error().message);
+    if (world.has("copies")) return add_copies(world, terms, set, layout);
+    layout.sets.push_back(set);
+  }
+  layout.worlds.push_back(std::move(terms));
+}
+
+Layout read_layout(const Table& file) {
+  file.allow_only({"startup_limit", "meeting_limit", "spares", "set", "world", "end"});
+  Layout layout;
+  layout.startup_limit = file.duration("startup_limit").value_or(layout.startup_limit);
+  layout.meeting_limit = file.duration("meeting_limit").value_or(layout.meeting_limit);
   layout.spares = file.ranges("spares");
+  if (file.is_second("end", "after-worlds", "on-request")) layout.end = JobEnd::kOnRequest;
+  // The table from which each of the layout's sets and worlds has come.
+  std::vector<const Table*> of_set;
+  std::vector<const Table*> of_world;
+  // The worlds' sets come first, so that a union may name them.
+  const std::vector<Table> worlds = file.list<Table>("world", "tables, each headed [[world]]");
+  for (const Table& world : worlds) {
+    add_world(world, layout);
+    of_set.resize(layout.sets.size(), &world);
+    of_world.resize(layout.worlds.size(), &world);
+  }
   const std::vector<Table> sets = file.list<Table>("set", "tables, each headed [[set]]");
-  for (const Table& set : sets) layout.sets.push_back(read_set(set));
+  for (const Table& set : sets) {
+    layout.sets.push_back(read_set(set));
+    of_set.push_back(&set);
+  }
+  if (file.has("end") && !layout.declares_worlds())
+    file.refuse("end", "the layout has no [[world]] to wait for");
   if (const std::optional<LayoutFault> fault = find_fault(layout)) {
-    (fault->set ? sets[*fault->set] : file).refuse(fault->key, fault->message);
+    const Table* table = fault->set ? of_set[*fault->set] : &file;
+    (fault->world ? of_world[*fault->world] : table)->refuse(fault->key, fault->message);
   }
   return layout;
 }

@@ -28,6 +28,11 @@ Bitmap nodes_ousted_by(const Batch& batch, const Directory& before, const View& 
   if (before.live_count_of(family) == 0 && before.live_count_of(in_place) == 0) return {};
   std::set<std::string_view> changed;
   for (const Change& change : batch.changes) {
+    // The ranks of a world that its own launchers have ended get no successors.
+    const auto is_by_launcher = [](const EndWorld& ended) {
+      return ended.world.version != Version();
+    };
+    if (std::ranges::any_of(change.worlds_ended, is_by_launcher)) continue;
     for (const SetChange& set : change.sets) {
       const bool renewal = !set.deleted && !set.whole && set.splices.empty();
       if (!renewal && before.view().all_meetings(set.set.name) > 0) changed.insert(set.set.name);

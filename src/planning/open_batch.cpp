@@ -77,8 +77,14 @@ void OpenBatch::settle() {
   if (directory_.ended()) state_.review_at = kNever;
   writer_.close();
   if (directory_.suspects().empty() || directory_.ended()) return;
-  const SetPointer world = directory_.view().find(directory_.world().set.name);
-  if (world && world->members.vacancies() != 0 && free_suspects()) settle();
+  const auto has_vacancy = [&](const auto& named) {
+    const SetPointer set = directory_.view().find(named.first);
+    return set && set->members.vacancies() != 0;
+  };
+  if (state_.has_vacancy() && std::ranges::any_of(directory_.worlds(), has_vacancy) &&
+      free_suspects()) {
+    settle();
+  }
 }
 
 bool OpenBatch::free_suspects() {
@@ -92,7 +98,9 @@ bool OpenBatch::free_suspects() {
 
 void OpenBatch::settle_or_put_off() {
   const bool crowded = writer_.full() && state_.inbox.size(Urgency::kComingOrGoing) != 0;
-  const bool partial = unsettled_ && departed_.empty() && (crowded || state_.unfilled() != 0);
+  // A declared world is filled wholly or not at all, so no such epoch is in vain.
+  const auto lacks_spares = [&] { return !directory_.declares_worlds() && state_.unfilled() != 0; };
+  const bool partial = unsettled_ && departed_.empty() && (crowded || lacks_spares());
   if (partial && crowded && !state_.owes_epoch) {
     state_.partial_fill_at = moment_.now + kPartialFillGap;
   }

@@ -50,6 +50,7 @@ class Publisher {
     draft_.follow_unions();
     return check_effort()
         .and_then([&] { return check_repeats(); })
+        .and_then([&] { return check_worlds(); })
         .and_then([&] { return check_totals(); })
         .and_then([&] { return check_unions(); })
         .and_then([&] { return finish(); });
@@ -63,6 +64,7 @@ class Publisher {
   Result<> check_condition(const Edit& edit) {
     if (edit.kind > EditKind::kDifference) return fail(PSET_BAD_ARGUMENT, "unknown kind of edit");
     if (Result<> name = check_name(edit.set.name); !name) return name;
+    if (Result<> allowed = check_world(edit); !allowed) return allowed;
     if (!creates(edit)) return check_version(edit.set);
     if (edit.set.version != Version()) {
       return fail(PSET_BAD_ARGUMENT, "creating {} takes no version", edit.set.name);
@@ -76,6 +78,45 @@ class Publisher {
       }
     }
     to_create_.insert(edit.set.name);
+    return {};
+  }
+
+  [[nodiscard]] const WorldRecord* declared_world(const std::string& name) const {
+    return directory_.declares_worlds() ? directory_.world(name) : nullptr;
+  }
+
+  [[nodiscard]] Result<> check_world(const Edit& edit) const {
+    const WorldRecord* world = declared_world(edit.set.name);
+    if (world == nullptr) return {};
+    if (world->end) {
+      return fail(PSET_BAD_ARGUMENT, "{} is a world that has ended, and its name is not used again",
+                  edit.set.name);
+    }
+    if (edit.kind != EditKind::kDelete) return {};
+    return fail(PSET_BAD_ARGUMENT, "{0} is a world; end it with `pset end --world {0}`",
+                edit.set.name);
+  }
+
+  // At the end, so that a change can move a slot from one world to another.
+  [[nodiscard]] Result<> check_worlds() {
+    std::map<ProcessId, std::string_view> homes;
+    for (const auto& [name, set] : draft_.working()) {
+      const WorldRecord* world = declared_world(name);
+      if (world == nullptr || world->end) continue;
+      if (set.size() == 0) {
+        return fail(PSET_BAD_ARGUMENT,
+                    "the world {0} would have no rank; end it with `pset end --world {0}`", name);
+      }
+      for (const Slot slot : set.mended ? set.mended->list.slots() : set.slots) {
+        const WorldRecord* old = directory_.world_of(owner(slot));
+        const bool stays_there = old != nullptr && !draft_.working().contains(old->name());
+        const std::string_view home =
+            homes.try_emplace(owner(slot), stays_there ? old->name() : name).first->second;
+        if (home == name) continue;
+        return fail(PSET_BAD_ARGUMENT, "process {} would be in two worlds, {} and {}",
+                    owner(slot).value, home, name);
+      }
+    }
     return {};
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -9,9 +10,17 @@ namespace pset {
 
 Repair::Repair(const Directory& directory, Draft& draft, const IdSet& departed)
     : directory_(directory), draft_(draft), departed_(departed), needs_(directory) {
-  draft.spend(draft.view().name_count() * kVisitEffort);
   const HoleFinder finder(departed);
-  draft.view().for_each([&](const SetPointer& set) { inspect(*set, finder); });
+  if (directory.has_only_worlds() && draft.view().totals().vacancies == 0) {
+    std::set<std::string_view> struck;
+    departed.for_each_apart(IdSet(), [&](ProcessId slot) {
+      if (const WorldRecord* world = directory.world_of(slot)) struck.insert(world->name());
+    });
+    for (const std::string_view name : struck) inspect(*draft.view().find(name), finder);
+  } else {
+    draft.spend(draft.view().name_count() * kVisitEffort);
+    draft.view().for_each([&](const SetPointer& set) { inspect(*set, finder); });
+  }
   for (const auto& [name, created] : draft.working()) inspect(name, created);
 }
 
@@ -54,11 +63,61 @@ void Repair::note(Damage damage) {
   damage_.push_back(std::move(damage));
 }
 
+// Spares that leave a world short would be of no use to it, and may be all that another one lacks.
+// The smallest need goes first, since that makes the most worlds whole.
+void Repair::put_off_worlds_beyond(SparePicker& spares, Duration wall_time) {
+  struct Lack {
+    std::vector<ProcessId> formers;
+    std::map<Need, size_t> counts;
+    std::optional<Duration> barred_until;
+  };
+  std::map<std::string_view, Lack> by_name;
+  for (const ProcessId former : formers_) {
+    const WorldRecord* world = directory_.world_of(former);
+    if (world == nullptr || has_left(former)) continue;
+    const Need need = needs_.in_place_of(former);
+    if (need.own_process) continue;
+    Lack& lack = by_name[world->name()];
+    lack.formers.push_back(former);
+    ++lack.counts[need];
+    if (const auto bar = directory_.faults().bar(former, wall_time); bar && bar->allows_none())
+      lack.barred_until = bar->until;
+  }
+  std::vector<const Lack*> lacks;
+  std::map<Need, size_t> left;
+  for (const auto& [name, lack] : by_name) {
+    lacks.push_back(&lack);
+    for (const auto& [need, count] : lack.counts) {
+      if (!left.contains(need)) left[need] = spares.count(need);
+    }
+  }
+  std::ranges::stable_sort(lacks, {}, [](const Lack* lack) { return lack->formers.size(); });
+  size_t left_in_all = lacks.empty() ? 0 : spares.count(Need());
+  IdSet waiting;
+  for (const Lack* lack : lacks) {
+    const auto is_met = [&](const auto& order) { return order.second <= left[order.first]; };
+    if (lack->barred_until) note_chance(*lack->barred_until);
+    if (!lack->barred_until && lack->formers.size() <= left_in_all &&
+        std::ranges::all_of(lack->counts, is_met)) {
+      left_in_all -= lack->formers.size();
+      for (const auto& [need, count] : lack->counts) left[need] -= count;
+    } else {
+      for (const ProcessId former : lack->formers) waiting.insert(former);
+    }
+  }
+  verdict_.unfilled +=
+      std::erase_if(formers_, [&](ProcessId former) { return waiting.contains(former); });
+}
+
+void Repair::note_chance(Duration wall_time) {
+  verdict_.next_chance = std::min(wall_time, verdict_.next_chance.value_or(wall_time));
+}
+
 // Places that only some spares can take choose first, and then the largest groups, before single
 // places break up the nodes that they need.
 std::vector<Repair::Group> Repair::group_places(Duration wall_time) {
   std::vector<Group> groups;
-  std::map<std::pair<Need, std::optional<NodeId>>, size_t> positions;
+  std::map<std::tuple<Need, std::optional<NodeId>, bool>, size_t> positions;
   const bool by_node = formers_.size() <= kMaxPlacedByNode;
   std::ranges::sort(formers_);
   for (const ProcessId former : formers_) {
@@ -68,8 +127,10 @@ std::vector<Repair::Group> Repair::group_places(Duration wall_time) {
     if (const auto record = directory_.process(former); record && by_node)
       order.home = record->node;
     size_t position = groups.size();
+    const bool is_in_world = directory_.world_of(former) != nullptr;
     if (!order.bar)
-      position = positions.try_emplace({order.need, order.home}, position).first->second;
+      position =
+          positions.try_emplace({order.need, order.home, is_in_world}, position).first->second;
     if (position == groups.size()) groups.push_back({std::move(order)});
     ++groups[position].order.count;
     groups[position].formers.push_back(former);
@@ -120,9 +181,8 @@ void Repair::fill(const Group& group, std::optional<NodeId> node, SparePicker& s
       ++verdict_.unfilled;
     }
   }
-  if (const std::optional<CrashBar>& bar = group.order.bar; bar && taken.empty()) {
-    verdict_.next_chance = std::min(bar->until, verdict_.next_chance.value_or(bar->until));
-  }
+  if (const std::optional<CrashBar>& bar = group.order.bar; bar && taken.empty())
+    note_chance(bar->until);
 }
 
 void Repair::seat_latecomers(const Group& group, SparePicker& spares) {
@@ -146,7 +206,13 @@ void Repair::mend(Damage damage) {
 }
 
 Repair::Verdict Repair::run(SparePicker& spares, Duration wall_time) && {
-  fill(group_places(wall_time), spares);
+  if (directory_.declares_worlds()) put_off_worlds_beyond(spares, wall_time);
+  std::vector<Group> groups = group_places(wall_time);
+  // The places outside of worlds must not take the spares that have been counted for those.
+  std::ranges::stable_partition(groups, [&](const Group& group) {
+    return directory_.world_of(group.formers.front()) != nullptr;
+  });
+  fill(groups, spares);
   for (Damage& damage : damage_) mend(std::move(damage));
   return std::move(verdict_);
 }

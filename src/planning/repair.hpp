@@ -43,6 +43,9 @@ class Repair {
   // Its ranks are given up for good, and use no spare.
   [[nodiscard]] bool has_left(ProcessId process) const;
   void note(Damage damage);
+  // Leaves vacant all places of the declared worlds that these spares can't make whole.
+  void put_off_worlds_beyond(SparePicker& spares, Duration wall_time);
+  void note_chance(Duration wall_time);
   [[nodiscard]] std::vector<Group> group_places(Duration wall_time);
   void fill(const std::vector<Group>& groups, SparePicker& spares);
   void fill(const Group& group, std::optional<NodeId> node, SparePicker& spares);

@@ -7,7 +7,9 @@
 #include "directory/wholeness.hpp"
 #include "planning/drain.hpp"
 #include "planning/flushes.hpp"
+#include "planning/job_end.hpp"
 #include "planning/publish.hpp"
+#include "planning/world_changes.hpp"
 
 namespace pset {
 namespace {
@@ -33,6 +35,7 @@ class Server {
       : state_(state), directory_(state.ahead), moment_(moment), batch_(batch) {}
 
   void serve(const Request& request) {
+    const Epoch before = directory_.view().epoch();
     const Result<> done = check_author(request).and_then([&] {
       return std::visit([&](const auto& action) { return carry_out(request, action); },
                         request.action);
@@ -47,8 +50,11 @@ class Server {
     if (done && request.author == ProcessId() && !shares_its_change) answer.origin = request.node;
     batch_.writer().add(std::move(answer));
     // It may have lifted what kept a spare from a vacancy. Filling that is an epoch of its own.
-    if (done && std::holds_alternative<Publish>(request.action) && directory_.spare_count() != 0 &&
-        state_.has_vacancy()) {
+    const bool has_edited_sets =
+        directory_.view().epoch() != before && (std::holds_alternative<Publish>(request.action) ||
+                                                std::holds_alternative<EndWorld>(request.action) ||
+                                                std::holds_alternative<Swap>(request.action));
+    if (has_edited_sets && directory_.spare_count() != 0 && state_.has_vacancy()) {
       batch_.writer().close();
       batch_.unsettle();
     }
@@ -105,6 +111,17 @@ class Server {
     return fail(PSET_SUPERSEDED, "{} is no longer current", to_string(set));
   }
 
+  // The same for a request that only a world's launchers make.
+  [[nodiscard]] Result<> check_current_world(const SetName& set) const {
+    if (directory_.declares_worlds() && directory_.world(set.name) == nullptr)
+      return fail(PSET_NOT_FOUND, "there is no world named {}", set.name);
+    return check_current(set);
+  }
+
+  [[nodiscard]] const WorldRecord& record_of(const SetName& world) const {
+    return directory_.world_table().meant_by(world.name);
+  }
+
   Result<> carry_out(const Request& request, const Attach& asked) {
     const Attach attach = with_blocks_family(request.node, asked);
     return state_.startup.admit(request, attach).map([&](const Attached& attached) {
@@ -151,73 +168,35 @@ class Server {
     broken_invariant("renewals bypass the inbox", __FILE__, __LINE__);
   }
 
-  // An end that has failed, and has only waited for the last flush, keeps its status.
-  [[nodiscard]] End first_failure(const End& later) const {
-    const std::optional<End>& ended = directory_.ended();
-    return ended && ended->status != 0 ? *ended : later;
-  }
-
   Result<> carry_out(const Request& request, const End& end) {
-    if (Result<> checked = check_reason(end.reason); !checked) return checked;
-    if (end.only_at && end.only_at != directory_.view().epoch())
-      return fail(PSET_CONFLICT, "the job's sets have changed since its exits were judged");
-    const JobStatus& status = directory_.job_status();
-    const EndCaller caller{request.author, request.seen};
-    std::optional<End> loss =
-        end.by_program ? directory_.open_repairs().loss(caller) : std::nullopt;
-    // Supervisors may yet report that those members had finished.
-    const bool is_in_doubt = loss && !status.loss() && !status.awaited().empty();
-    if (is_in_doubt) loss.reset();
-    if (!loss) loss = loss_of_a_program(directory_);
-    if (!loss && status.awaited().empty()) loss = directory_.flush().loss();
-    if (!loss && status.awaited().empty()) loss = loss_of_world(directory_, end);
-    Change change{.end = end, .author = request.author};
-    if (directory_.ended()) {
-      change = {.status = {{.conclusion = first_failure(status.loss().value_or(end))}}};
-    } else if (end.status == 0 && (loss || status.loss() || !status.awaited().empty())) {
-      change.status = {.loss = loss, .provisional = true};
-      if (is_in_doubt) change.status->caller = caller;
-      if (status.awaited().empty())
-        change.status->conclusion = status.loss() ? status.loss() : loss;
-    } else if (directory_.flush().terms && !status.awaited().empty()) {
-      change.status = {.provisional = true};  // the launchers flush before they report
-    }
-    batch_.writer().add(std::move(change));
-    return {};
-  }
-
-  // It gives up a stake, but its node may have got a member since it was sent.
-  [[nodiscard]] bool is_overtaken(const Request& request, const Supervision& word) const {
-    const JobStatus& status = directory_.job_status();
-    return word.stake == Stake::kNone && !word.died && status.awaited().test(request.node) &&
-           request.seen < status.last_enlistment() && has_members_on(directory_, request.node);
+    return check_reason(end.reason)
+        .and_then([&] {
+          return plan_end(end, {request.author, request.seen}, directory_);
+        })
+        .map([&](Change change) { batch_.writer().add(std::move(change)); });
   }
 
   Result<> carry_out(const Request& request, const Supervision& word) {
-    const NodeId node = request.node;
-    if (node.value >= kMaxNodes) return fail(PSET_BAD_ARGUMENT, "there is no node {}", node.value);
-    StatusChange change{NodeStake{node, word.stake}, word.loss, word.exits};
-    change.finished = word.finished;
-    if (is_overtaken(request, word)) change.stake->stake = Stake::kRanks;
-    // Before the end, results that are still at stake are another supervisor's.
-    const bool others_hold_them = word.stake == Stake::kResults && !directory_.ended();
-    if (word.died && !word.loss && !others_hold_them && may_hold_results(directory_, node))
-      change.loss = loss_of_supervisor();
-    if (change.loss) change.loss->reason.insert(0, fmt::format("on node {}, ", node.value));
-    JobStatus next = directory_.job_status();
-    next.apply(change);
-    if (next.is_pending() && next.awaited().empty()) {
-      std::optional<End> loss;
-      if (const std::optional<EndCaller>& caller = next.caller(); caller)
-        loss = directory_.open_repairs().loss(*caller, word.finished);
-      if (!loss) loss = next.loss();  // which came later, and may be its consequence
-      if (!loss) loss = directory_.flush().loss();
-      if (const auto& end = directory_.ended(); !loss && end)
-        loss = loss_of_world(directory_, *end);
-      change.conclusion = loss ? first_failure(*loss) : directory_.ended();
-    }
-    batch_.writer().add({.status = std::move(change)});
+    if (request.node.value >= kMaxNodes)
+      return fail(PSET_BAD_ARGUMENT, "there is no node {}", request.node.value);
+    batch_.writer().add({.status = plan_supervision(request, word, directory_)});
     return {};
+  }
+
+  Result<> carry_out(const Request& /*request*/, const StartWorld& start) {
+    return plan_start(start, directory_, state_.startup, batch_.spare_picker(), batch_.spent())
+        .map([&](Change change) { batch_.add_epoch(std::move(change)); });
+  }
+
+  Result<> carry_out(const Request& request, const EndWorld& ending) {
+    if (Result<> checked = check_reason(ending.end.reason); !checked) return checked;
+    return plan_world_end(ending, directory_, state_.startup, batch_.spent())
+        .and_then([&](Change change) {
+          if (change.worlds_ended.empty()) return Result<>();
+          batch_.add_epoch(std::move(change));
+          const std::optional<End> end = end_after(ending.world.name, directory_);
+          return end ? carry_out(request, *end) : Result<>();
+        });
   }
 
   Result<> carry_out(const Request& /*request*/, const Hold& hold) {
@@ -253,8 +232,11 @@ class Server {
     batch_.writer().add({.drain = drain});
     batch_.unsettle();
     if (!drain.drained) return {};
+    // The node's other worlds move at commits of their own.
+    const bool moves_one = drain.after && directory_.declares_worlds();
     for (const ProcessId member : members_on(drain.nodes(), directory_)) {
-      batch_.depart(member, Cause::kDrained);
+      if (!moves_one || directory_.world_of(member) == directory_.world(drain.after->world.name))
+        batch_.depart(member, Cause::kDrained);
     }
     return {};
   }
@@ -262,7 +244,8 @@ class Server {
   [[nodiscard]] Result<> check_world(const Request& request, const SetName& world) const {
     if (request.node.value >= kMaxNodes)
       return fail(PSET_BAD_ARGUMENT, "there is no node {}", request.node.value);
-    if (directory_.world().current && directory_.world().set == world) return {};
+    if (const WorldState& state = record_of(world).state; state.current && state.set == world)
+      return {};
     return fail(PSET_SUPERSEDED, "the world of {} is not running", to_string(world));
   }
 
@@ -280,24 +263,26 @@ class Server {
     });
     if (members.empty()) return fail(PSET_CONFLICT, "{} has no members", asked.set);
     if (length(asked.ranks) == members.size()) return {};
+    // The set may span several worlds, each of which gets a note of its own.
+    if (directory_.declares_worlds() && !asked.ranks.empty()) return {};
     return fail(PSET_CONFLICT, "a member of {} has no rank in {}", asked.set, to_string(world));
   }
 
   [[nodiscard]] Result<> complete(WorldNote& note) const {
+    const WorldState& world = record_of(note.world).state;
     if (const auto* asked = std::get_if<RestartAsked>(&note.what))
       return check_reason(asked->reason);
     if (auto* asked = std::get_if<SignalAsked>(&note.what)) {
       // Thousands of leaving launchers may ask at once.
-      if (asked->signal == SIGTERM && directory_.world().is_winding_down())
+      if (asked->signal == SIGTERM && world.is_winding_down())
         return fail(PSET_CONFLICT, "the world is winding down already");
       return check_name(asked->set).and_then([&] { return find_ranks(*asked, note.world); });
     }
     const auto* hang = std::get_if<HangSeen>(&note.what);
     // Launchers count each logged hang as a crash.
-    if (hang != nullptr && directory_.world().hung)
+    if (hang != nullptr && world.hung)
       return fail(PSET_CONFLICT, "the world's hang is already logged");
-    if (hang == nullptr || (hang->reports == directory_.world().reports && !directory_.held()))
-      return {};
+    if (hang == nullptr || (hang->reports == world.reports && !directory_.held())) return {};
     return fail(PSET_CONFLICT, "the world has made progress since, or is held");
   }
 
@@ -305,7 +290,8 @@ class Server {
     return check_world(request, note.world).and_then([&] { return complete(note); }).map([&] {
       batch_.writer().add({.note = WorldNote{note.world, note.what, request.node}});
       // Those launchers are no members, and so can't ask for a version themselves.
-      if (!directory_.world().in_place || !std::holds_alternative<RestartAsked>(note.what)) return;
+      if (!record_of(note.world).state.in_place || !std::holds_alternative<RestartAsked>(note.what))
+        return;
       batch_.renew(note.world.name, {});
       batch_.writer().close();  // with the outcome, the log would show it as a publish
     });
@@ -314,13 +300,30 @@ class Server {
   Result<> carry_out(const Request& request, const Swap& swap) {
     if (Result<> checked = check_world(request, swap.world); !checked) return checked;
     if (Result<> checked = check_reason(swap.reason); !checked) return checked;
+    if (!directory_.declares_worlds() || swap.of_node) return drain_suspect(request, swap);
+    if (is_suspected_by_another(request.node, swap.world.name, directory_) &&
+        drain_suspect(request, swap)) {
+      return {};
+    }
+    batch_.settle();  // a drain that has failed may have freed the suspects
+    return check_world(request, swap.world)
+        .and_then([&] {
+          return plan_swap(swap, request.node, directory_, state_.startup, batch_.spare_picker(),
+                           batch_.spent());
+        })
+        .map([&](Change change) { batch_.add_epoch(std::move(change)); });
+  }
+
+  Result<> drain_suspect(const Request& request, const Swap& swap) {
     if (would_shrink(request.node, directory_)) return fail(PSET_CONFLICT, "a set would shrink");
     if (moment_.now < state_.no_swap_until)
       return fail(PSET_CONFLICT, "swapping other nodes has not helped");
     // An operator's drain must not become one that pset may lift.
     const std::string reason = directory_.drained().test(request.node) ? "" : swap.reason;
-    Result<> drained =
-        carry_out(request, Drain{.node = request.node, .reason = reason, .crashes = swap.crashes});
+    Result<> drained = carry_out(request, Drain{.node = request.node,
+                                                .reason = reason,
+                                                .crashes = swap.crashes,
+                                                .crashes_of = swap.world.name});
     if (!drained && batch_.free_suspects()) state_.no_swap_until = moment_.now + kSwapRest;
     return drained;
   }
@@ -333,7 +336,8 @@ class Server {
       return fail(PSET_NOT_FOUND, "there is no {}", to_string(set));
     }
     if (Result<> current = check_current(set); !current) return current;
-    if (directory_.flush().terms && set.name == directory_.world().set.name)
+    if (const WorldRecord& world = record_of(set);
+        world.flush.terms && set.name == world.state.set.name)
       return fail(PSET_CONFLICT, "with --flush, pset writes the checkpoints on disk; only seal");
     // It may be one that its sender gave up on, and whose checkpoint is gone.
     if (const auto committed = directory_.committed_value(set); committed > keep.value) {
@@ -348,13 +352,14 @@ class Server {
 
   Result<> carry_out(const Request& /*request*/, MemoryCheckpoint checkpoint) {
     if (checkpoint.sealed_at == Index()) checkpoint.sealed_at = moment_.index;
-    if (const auto& rejection = directory_.flush().rejection;
+    const WorldRecord& world = record_of(checkpoint.world);
+    if (const auto& rejection = world.flush.rejection;
         rejection && rejection->world == checkpoint.world.version) {
       return fail(PSET_SUPERSEDED, "{} has rejected its checkpoints", to_string(checkpoint.world));
     }
-    return check_current(checkpoint.world).map([&] {
+    return check_current_world(checkpoint.world).map([&] {
       if (checkpoint.fate == MemoryCheckpoint::Fate::kDropped ||
-          checkpoint.follows(directory_.in_memory())) {
+          checkpoint.follows(world.in_memory)) {
         batch_.writer().add({.in_memory = checkpoint});
       }
     });
@@ -380,7 +385,9 @@ class Server {
   }
 
   Result<> carry_out(const Request& /*request*/, const GiveInput& input) {
-    return check_current(input.world).map([&] { batch_.writer().add({.input = input.mark}); });
+    return check_current_world(input.world).map([&] {
+      batch_.writer().add({.input = input.mark, .input_of = input.world.name});
+    });
   }
 
   Result<> carry_out(const Request& /*request*/, const DeclareDead& dead) {
@@ -407,6 +414,10 @@ class Server {
       return fail(PSET_BAD_ARGUMENT, "a block needs a node, and a report of {} bytes at most",
                   kMaxReasonBytes);
     }
+    if (directory_.declares_worlds()) {
+      return fail(PSET_BAD_ARGUMENT,
+                  "a program that is linked to the MPI library needs a layout without [[world]]");
+    }
     if (!directory_.blocks().agrees(request.node, reserve.terms))
       return fail(PSET_BAD_ARGUMENT, "only some launchers have --keep; give it to all, or to none");
     batch_.depart_block(request.node, Cause::kCrashed);
@@ -427,14 +438,6 @@ class Server {
                       reserve.report, reserve.terms};
     batch_.writer().add({.outcomes = {{.request = request.id, .block = block}}});
     return {};
-  }
-
-  static Result<> carry_out(const Request& /*request*/, const StartWorld& /*start*/) {
-    return fail(PSET_BAD_ARGUMENT, "this job has one world at most");
-  }
-
-  static Result<> carry_out(const Request& /*request*/, const EndWorld& /*end*/) {
-    return fail(PSET_BAD_ARGUMENT, "this job has one world at most");
   }
 
   PlannerState& state_;

@@ -77,6 +77,12 @@ SparePicker::Market& SparePicker::market_for(const Need& need) {
   return market;
 }
 
+size_t SparePicker::count(const Need& need) {
+  size_t all = 0;
+  for (const Offer& offer : market_for(need).offers) all += offer.count;
+  return all;
+}
+
 bool SparePicker::wants_idle_node(std::optional<NodeId> home, size_t count) const {
   if (!home) return count > 1;
   return barred_.test(*home) || !directory_.has_live_processes(*home);

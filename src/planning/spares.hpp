@@ -35,6 +35,8 @@ class SparePicker {
   // Fewer than were ordered if no more are left. They come from `wished` if that still has enough.
   [[nodiscard]] std::vector<ProcessId> take(const Order& order,
                                             std::optional<NodeId> wished = std::nullopt);
+  // How many spares meet the need, if none has been taken yet.
+  [[nodiscard]] size_t count(const Need& need);
   // The best node that could meet all of these orders, which have one home. It takes nothing.
   [[nodiscard]] std::optional<NodeId> node_for_all(const std::vector<Order>& orders);
   // Takes a given spare. False if it has been taken.

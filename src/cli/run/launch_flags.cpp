@@ -3,11 +3,10 @@
 #include <uv.h>
 
 #include <algorithm>
-#include <charconv>
-#include <cmath>
 #include <map>
 
 #include "base/duration.hpp"
+#include "base/option_values.hpp"
 #include "cli/commands.hpp"
 #include "cli/words.hpp"
 #include "launch/environment/linked_libraries.hpp"
@@ -91,15 +90,9 @@ bool is_linked_to_library(const launch::Program& program) {
 
 // Turns "16M" into its number of bytes. Returns why it can't, or nothing.
 std::string to_bytes(std::string& size) {
-  constexpr std::string_view kUnits = "KMGT";
-  double number = 0;
-  const char* end = size.data() + size.size();
-  const std::string_view unit(std::from_chars(size.data(), end, number).ptr, end);
-  const size_t power = unit.size() == 1 ? kUnits.find(unit) + 1 : 0;  // 0 if there is no such unit
-  const double bytes = std::ldexp(number, 10 * static_cast<int>(power));
-  if ((power == 0 && !unit.empty()) || !(bytes >= 1 && bytes < 0x1p60))
-    return fmt::format("{:?} is no size; give one such as 512K, 16M or 1.5G", size);
-  size = std::to_string(static_cast<uint64_t>(bytes));
+  const Result<uint64_t> bytes = parse_size(size);
+  if (!bytes) return bytes.error().message;
+  size = std::to_string(*bytes);
   return "";
 }
 

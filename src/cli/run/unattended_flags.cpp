@@ -1,6 +1,7 @@
 #include "cli/run/unattended_flags.hpp"
 
 #include "base/duration.hpp"
+#include "base/option_values.hpp"
 #include "cli/commands.hpp"
 #include "cli/failure.hpp"
 
@@ -10,16 +11,10 @@ namespace {
 // Launchers look for progress ten times a second, and need an entry to share it.
 constexpr Duration kShortestLimit = std::chrono::seconds(1);
 
-std::set<int> parse_statuses(const std::string& text) {
-  if (text.empty()) return {};
-  const std::vector<uint32_t> statuses =
-      expand(parse_ranges(text == "any" ? "1-255" : text).value_or(Runs()));
-  if (statuses.empty() || std::ranges::min(statuses) == 0 || std::ranges::max(statuses) > 255) {
-    throw Failure(PSET_BAD_ARGUMENT,
-                  "--restart-on takes statuses from 1 to 255, such as 1,70-79, or any; not {:?}",
-                  text);
-  }
-  return {statuses.begin(), statuses.end()};
+std::set<int> statuses_in(const std::string& text) {
+  const Result<std::set<int>> statuses = parse_statuses(text);
+  if (!statuses) throw Failure(PSET_BAD_ARGUMENT, "--restart-on {}", statuses.error().message);
+  return *statuses;
 }
 
 }  // namespace
@@ -87,12 +82,12 @@ void UnattendedFlags::check(bool in_place) const {
     throw Failure(PSET_BAD_ARGUMENT, "--progress-limit must be 0, or at least 1s");
   if (watch_.command_limit < kShortestLimit)
     throw Failure(PSET_BAD_ARGUMENT, "--command-limit must be at least 1s");
-  parse_statuses(restart_on_);
+  statuses_in(restart_on_);
 }
 
 void UnattendedFlags::fill(launch::Plan& plan) const {
   plan.watch = watch_;
-  plan.policy.retries = {retry_for_, parse_statuses(restart_on_)};
+  plan.policy.retries = {retry_for_, statuses_in(restart_on_)};
 }
 
 }  // namespace pset::cli

@@ -1,0 +1,117 @@
+#include "planning/job_end.hpp"
+
+#include <algorithm>
+
+#include "directory/limits.hpp"
+#include "directory/wholeness.hpp"
+
+namespace pset {
+namespace {
+
+// An end that has failed, and has only waited for the last flush, keeps its status.
+End first_failure(const End& later, const Directory& directory) {
+  const std::optional<End>& ended = directory.ended();
+  return ended && ended->status != 0 ? *ended : later;
+}
+
+End with_name(const WorldRecord& world, const End& end) {
+  std::string reason = fmt::format("the world {} failed", world.name());
+  if (!end.reason.empty()) reason += ": " + end.reason;
+  reason.resize(std::min(reason.size(), kMaxReasonBytes));
+  return {end.status, std::move(reason)};
+}
+
+std::optional<End> failure_of_a_world(const Directory& directory) {
+  const WorldRecord* failed = directory.first_failed_world();
+  if (failed == nullptr || !failed->end) return std::nullopt;
+  return with_name(*failed, *failed->end);
+}
+
+// A world's last flush may come after its end, so the ended ones count too.
+std::optional<End> loss_of_a_flush(const Directory& directory) {
+  for (const auto& [name, world] : directory.worlds()) {
+    if (std::optional<End> loss = world.flush.loss())
+      return directory.declares_worlds() ? with_name(world, *loss) : loss;
+  }
+  return std::nullopt;
+}
+
+bool flushes(const Directory& directory) {
+  return std::ranges::any_of(
+      directory.worlds(), [](const auto& named) { return named.second.flush.terms.has_value(); });
+}
+
+// The word gives up a stake, but its node may have got a member since it was sent.
+bool is_overtaken(const Request& request, const Supervision& word, const Directory& directory) {
+  const JobStatus& status = directory.job_status();
+  return word.stake == Stake::kNone && !word.died && status.awaited().test(request.node) &&
+         request.seen < status.last_enlistment() && has_members_on(directory, request.node);
+}
+
+}  // namespace
+
+Result<Change> plan_end(End end, const EndCaller& caller, const Directory& directory) {
+  if (end.only_at && end.only_at != directory.view().epoch())
+    return fail(PSET_CONFLICT, "the job's sets have changed since its exits were judged");
+  const JobStatus& status = directory.job_status();
+  std::optional<End> loss = failure_of_a_world(directory);
+  // The callers of pset_end go on to write their results, so their end stays provisional.
+  if (loss && end.status == 0 && !end.by_program) end = *loss;
+  bool is_in_doubt = false;
+  if (!loss && end.by_program) {
+    loss = directory.open_repairs().loss(caller);
+    // Supervisors may yet report that those members had finished.
+    is_in_doubt = loss && !status.loss() && !status.awaited().empty();
+    if (is_in_doubt) loss.reset();
+  }
+  if (!loss) loss = loss_of_a_program(directory, directory.only_world());
+  if (!loss && status.awaited().empty()) loss = loss_of_a_flush(directory);
+  if (!loss && status.awaited().empty()) loss = loss_of_world(directory, end);
+  Change change{.end = end, .author = caller.process};
+  if (directory.ended()) {
+    change = {.status = {{.conclusion = first_failure(status.loss().value_or(end), directory)}}};
+  } else if (end.status == 0 && (loss || status.loss() || !status.awaited().empty())) {
+    change.status = {.loss = loss, .provisional = true};
+    if (is_in_doubt) change.status->caller = caller;
+    if (status.awaited().empty()) change.status->conclusion = status.loss() ? status.loss() : loss;
+  } else if (!status.awaited().empty() && flushes(directory)) {
+    change.status = {.provisional = true};  // the launchers flush before they report
+  }
+  return change;
+}
+
+StatusChange plan_supervision(const Request& request, const Supervision& word,
+                              const Directory& directory) {
+  const NodeId node = request.node;
+  const Stake stake = is_overtaken(request, word, directory) ? Stake::kRanks : word.stake;
+  StatusChange change{NodeStake{node, stake}, word.loss, word.exits};
+  change.finished = word.finished;
+  // Before the end, results that are still at stake are another supervisor's.
+  const bool others_hold_them = word.stake == Stake::kResults && !directory.ended();
+  if (word.died && !word.loss && !others_hold_them && may_hold_results(directory, node))
+    change.loss = loss_of_supervisor();
+  if (change.loss) change.loss->reason.insert(0, fmt::format("on node {}, ", node.value));
+  JobStatus next = directory.job_status();
+  next.apply(change);
+  if (next.is_pending() && next.awaited().empty()) {
+    std::optional<End> loss;
+    if (const std::optional<EndCaller>& caller = next.caller(); caller)
+      loss = directory.open_repairs().loss(*caller, word.finished);
+    if (!loss) loss = next.loss();  // which came later, and may be its consequence
+    if (!loss) loss = loss_of_a_flush(directory);
+    if (const auto& end = directory.ended(); !loss && end) loss = loss_of_world(directory, *end);
+    change.conclusion = loss ? first_failure(*loss, directory) : directory.ended();
+  }
+  return change;
+}
+
+std::optional<End> end_after(const std::string& world, const Directory& directory) {
+  const WorldRecord& ended = directory.world_table().meant_by(world);
+  const bool has_failed = ended.end && ended.end->status != 0;
+  const bool was_last =
+      directory.layout().end == JobEnd::kAfterWorlds && directory.world_table().awaited() == 0;
+  if (!was_last && !(has_failed && ended.terms.ends_job)) return std::nullopt;
+  return failure_of_a_world(directory).value_or(End{0, "every world has finished"});
+}
+
+}  // namespace pset
