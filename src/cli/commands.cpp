@@ -192,6 +192,10 @@ CLI::Option* add_program(CLI::App& app) {
 
 std::string refuse_empty(const std::string& path) { return path.empty() ? "it is empty" : ""; }
 
+CLI::Option* add_world_flag(CLI::App& app, std::string& name, const std::string& help) {
+  return app.add_option("--world", name, help)->type_name("NAME")->check(refuse_empty);
+}
+
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& variable,
                           const std::string& help) {
   const auto store = [flag, &variable](const std::string& text) {

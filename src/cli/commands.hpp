@@ -66,6 +66,9 @@ std::string refuse_empty(const std::string& path);
 CLI::Option* add_duration(CLI::App& app, const std::string& flag, Duration& variable,
                           const std::string& help);
 
+// --world NAME. The variable stays empty without it.
+CLI::Option* add_world_flag(CLI::App& app, std::string& name, const std::string& help);
+
 // Makes the rest of the command line a program and its arguments, for Context::program.
 CLI::Option* add_program(CLI::App& app);
 
@@ -83,6 +86,8 @@ void add_status(Commands& commands);
 void add_top(Commands& commands);
 void add_controls(Commands& commands);
 void add_world(Commands& commands);
+void add_worlds(Commands& commands);
+void add_start(Commands& commands);
 void add_kept(Commands& commands);
 void add_recover(Commands& commands);
 void add_log(Commands& commands);

@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
   add_up_down(commands);
   add_hosts(commands);
   add_init(commands);
+  add_start(commands);
   add_wait(commands);
   commands.begin_group("Sets");
   add_reads(commands);
@@ -25,6 +26,7 @@ int main(int argc, char** argv) {
   commands.begin_group("Operating");
   add_status(commands);
   add_top(commands);
+  add_worlds(commands);
   add_controls(commands);
   add_world(commands);
   add_recover(commands);

@@ -2,12 +2,14 @@
 #include <thread>
 
 #include "cli/commands.hpp"
+#include "cli/commands/planned_move.hpp"
 #include "cli/commands/world.hpp"
 #include "cli/daemons.hpp"
 #include "cli/node_names.hpp"
 #include "cli/run/run_status.hpp"
 #include "cli/which_run.hpp"
 #include "cli/words.hpp"
+#include "cli/world_list.hpp"
 
 namespace pset::cli {
 namespace {
@@ -34,6 +36,7 @@ class Target {
   }
 
   [[nodiscard]] const Bitmap& nodes() const { return nodes_; }
+  [[nodiscard]] bool has_many_worlds() const { return daemon_.status.declares_worlds; }
   [[nodiscard]] std::vector<NodeId> list() const {
     std::vector<NodeId> all;
     nodes_.for_each([&](NodeId node) { all.push_back(node); });
@@ -90,17 +93,24 @@ class Target {
 int drain(const Context& context, const NodesOptions& options) {
   Target target(context, options);
   Drain request{target.list()[0], !options.undo, options.force, target.nodes()};
-  while (true) {
-    request.after = options.move.await_checkpoint(context.dir, target.nodes());
+  std::optional<Bitmap> drained;
+  const auto move = [&](const AfterCommit& commit) {
     try {
-      const Bitmap& drained = target.ask(admin::Submit{request}).drained;
-      target.report({{"drained", ranges_of(drained)}}, options.undo ? "undrained" : "drained");
-      return kExitOk;
+      Drain planned = request;
+      planned.after = commit;
+      drained = target.ask(admin::Submit{planned}).drained;
+      return true;
     } catch (const Failure& failure) {
-      if (!request.after || failure.status() != PSET_SUPERSEDED) throw;
+      if (failure.status() != PSET_SUPERSEDED) throw;
       progress(fmt::format("{}, so this move waits for the next checkpoint", failure.what()));
+      return false;
     }
-  }
+  };
+  if (options.move.is_asked()) options.move.make(context.dir, target.nodes(), move);
+  // Each of many worlds has taken only its own slots away, and the nodes may have had none.
+  if (!drained || target.has_many_worlds()) drained = target.ask(admin::Submit{request}).drained;
+  target.report({{"drained", ranges_of(*drained)}}, options.undo ? "undrained" : "drained");
+  return kExitOk;
 }
 
 int dead(const Context& context, const NodesOptions& options) {
@@ -133,6 +143,7 @@ int release(const Context& context, const NoOptions& /*options*/) {
 
 struct EndOptions {
   End end;
+  std::string world;
   bool by_exits = false;
   Duration patience = std::chrono::seconds(10);
 };
@@ -160,8 +171,23 @@ End await_end_by_exits(const std::filesystem::path& dir, Duration patience, admi
   return {};
 }
 
+int end_world(const Context& context, const Daemon& daemon, const EndOptions& options) {
+  if (!daemon.status.declares_worlds) throw no_declared_worlds();
+  const WorldRecord before = choose_world(daemon, options.world);
+  if (before.end) throw Failure(PSET_CONFLICT, "{}; nothing changed", explain_end(before));
+  const admin::Status after = must(call_patiently(
+      daemon.dir,
+      admin::Submit{.action = EndWorld{{options.world}, options.end}, .world = options.world}));
+  // The world's own end may have come first.
+  const End ended = world_in(after, options.world).end.value_or(options.end);
+  context.out.say({{"world", options.world}, {"status", ended.status}, {"reason", ended.reason}},
+                  fmt::format("{} has ended with status {}", options.world, ended.status));
+  return kExitOk;
+}
+
 int end(const Context& context, const EndOptions& options) {
   const Daemon daemon = find_job(context.dir);
+  if (!options.world.empty()) return end_world(context, daemon, options);
   admin::Status status = daemon.status;
   End request = options.end;
   while (true) {
@@ -197,7 +223,7 @@ void add_controls(Commands& commands) {
   auto draining = add_for_nodes("drain", "Replace nodes' members, and bar their spares", drain);
   draining.app.add_flag("--force", draining.options.force, kForceHelp);
   draining.app.add_flag("--undo", draining.options.undo, "Let their spares be used again");
-  draining.options.move.add_flags(draining.app);
+  draining.options.move.add_flags(draining.app, false);
   add_for_nodes("dead", "Say that nodes are dead, so that repairs need not wait", dead);
 
   commands.add("hold", "Stop evicting nodes and processes for silence", hold);
@@ -213,10 +239,12 @@ void add_controls(Commands& commands) {
       ->check(CLI::Range(0, 255))
       ->capture_default_str();
   ending.app.add_option("--reason", asked.reason, "For the log")->capture_default_str();
+  add_world_flag(ending.app, ending.options.world,
+                 "End only this world, and make its slots spares");
   ending.app
       .add_flag("--by-exits", ending.options.by_exits,
                 "Wait until no member works, and go by the tasks' exits")
-      ->excludes("--status", "--reason");
+      ->excludes("--status", "--reason", "--world");
   add_duration(ending.app, "--patience", ending.options.patience,
                "With --by-exits: how long all members may wait for a vacant rank");
 }

@@ -5,6 +5,7 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
+#include "cli/run/finished_worlds.hpp"
 #include "cli/run/job_plan.hpp"
 #include "cli/words.hpp"
 #include "local/end_note.hpp"
@@ -109,6 +110,8 @@ int init(const Context& context, const JobPlan& plan) {
         daemon.status.host.name, to_string(daemon.status.host.address));
   }
   const admin::Status status = must(begin_job(daemon.dir, request).map_error(with_advice));
+  if (const std::optional<End> end = end_at_once(request.layout))
+    must(submit_end(daemon.dir, *end, kTimeForDisks, [] {}));
   if (status.diskless != 0) {
     progress(fmt::format(
         "the log is only in memory on {} of {}; if half of the nodes lose theirs, as in a power "

@@ -23,6 +23,7 @@ bool matches(const SetName& wanted, const SetName& set) {
 }
 
 bool concerns(const Event& event, const SetName& wanted) {
+  if (wanted.version == Version() && event.about == wanted.name) return true;
   if (event.world) return matches(wanted, event.world->world);
   if (event.kind == EventKind::kMeeting) {
     return std::ranges::any_of(event.change->met,
@@ -112,7 +113,7 @@ int log(const Context& context, const LogOptions& options) {
 
 void add_log(Commands& commands) {
   auto [app, options] = commands.add("log", "Say when and why each version came to be", log);
-  app.add_option("set", options.set, "Only NAME or NAME@VERSION");
+  app.add_option("set", options.set, "Only this set or world: NAME or NAME@VERSION");
   app.add_flag("-a,--all", options.all, "Meetings, kept values and attachments too");
   app.add_option("--last", options.last, "Only this many events, from the end")
       ->check(CLI::Range(1U, UINT32_MAX));

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "cli/commands.hpp"
-#include "cli/commands/world.hpp"
+#include "cli/commands/planned_move.hpp"
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
@@ -259,7 +259,7 @@ int publish(const Context& context, const PublishOptions& options) {
     const ViewHandle early = observer.latest();
     ChangeBuilder trial(*early, repair_named(options.on_failure));
     trial.add(clauses);
-    options.move.await_checkpoint(context.dir);
+    options.move.make(context.dir, {}, [](const AfterCommit& /*commit*/) { return true; });
   }
   const ViewHandle before = observer.latest();
   ChangeBuilder builder(*before, repair_named(options.on_failure));
@@ -291,7 +291,7 @@ void add_publish(Commands& commands) {
   app.add_option("--on-failure", options.on_failure, "How the sets that are created get repaired")
       ->check(CLI::IsMember(kRepairs))
       ->capture_default_str();
-  options.move.add_flags(app);
+  options.move.add_flags(app, true);
   app.footer(kGrammar);
 }
 

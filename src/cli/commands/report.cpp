@@ -28,7 +28,10 @@ std::string describe_cost(const Chronicle& story) {
 std::string describe_verdict(const Chronicle& story) {
   if (!story.gap.empty()) return "; the log is incomplete, so there is no verdict";
   std::string text = story.end ? fmt::format("; status {}", story.end->status) : "";
-  if (!story.problems.empty()) text += "; the job is NOT whole: " + list_some(story.problems, "; ");
+  if (!story.problems.empty()) {
+    text += fmt::format("; the {} is NOT whole: {}", story.world ? "world" : "job",
+                        list_some(story.problems, "; "));
+  }
   return text;
 }
 
@@ -37,6 +40,31 @@ Json stages_of(const Fault& fault) {
   for (size_t stage = 0; stage < fault.stages.times.size(); ++stage)
     stages[RepairStages::kNames.at(stage)] = milliseconds(fault.stages.times[stage]);
   return stages;
+}
+
+Json shares_of(const Chronicle& story) {
+  const TimeShares shares = story.time_shares();
+  return {{"useful", shares.useful},
+          {"redone", shares.redone},
+          {"restarting", shares.restarting},
+          {"down", shares.down}};
+}
+
+Json worlds_of(const Chronicle& story) {
+  Json worlds = Json::array();
+  for (const Chronicle& world : story.worlds) {
+    const WorldStory& facts = world.world.value();
+    const std::optional<Duration> lost = world.lost_work();
+    worlds.push_back({{"name", facts.name},
+                      {"state", to_text(facts.phase)},
+                      {"ranks", facts.ranks},
+                      {"restarts", facts.restarts},
+                      {"faults", world.faults.size()},
+                      {"lost_ms", lost ? milliseconds(*lost) : Json()},
+                      {"shares", shares_of(world)},
+                      {"status", world.end ? Json(world.end->status) : Json()}});
+  }
+  return worlds;
 }
 
 Json summarize(const Chronicle& story, const std::string& file) {
@@ -49,6 +77,7 @@ Json summarize(const Chronicle& story, const std::string& file) {
                       {"processes", fault.processes},
                       {"versions", fault.versions},
                       {"hosts", fault.hosts},
+                      {"worlds", fault.worlds},
                       {"effects", fault.effects},
                       {"recovery", to_text(fault.recovery.state)},
                       {"recovery_ms", recovered ? milliseconds(fault.recovery.taken) : Json()},
@@ -58,7 +87,6 @@ Json summarize(const Chronicle& story, const std::string& file) {
                       {"checkpoint", fault.lost ? Json(fault.lost->checkpoint) : Json()},
                       {"lost_ms", fault.lost ? milliseconds(fault.lost->time) : Json()}});
   }
-  const TimeShares shares = story.time_shares();
   return {{"file", file},
           {"job", to_text(story.job)},
           {"whole", story.gap.empty() ? Json(story.problems.empty()) : Json()},
@@ -69,26 +97,36 @@ Json summarize(const Chronicle& story, const std::string& file) {
           {"nodes", story.nodes.size()},
           {"versions", story.versions},
           {"meetings", story.meetings},
-          {"shares",
-           {{"useful", shares.useful},
-            {"redone", shares.redone},
-            {"restarting", shares.restarting},
-            {"down", shares.down}}},
+          {"shares", shares_of(story)},
+          {"worlds", worlds_of(story)},
           {"faults", std::move(faults)}};
 }
 
-int report(const Context& context, const std::string& file) {
+struct ReportOptions {
+  std::string file = "pset-report.html";
+  std::string world;
+};
+
+std::string describe_size(const Chronicle& story) {
+  if (story.world) return counted(story.world->ranks, "rank");
+  return counted(story.nodes.size(), "node") +
+         (story.worlds.empty() ? "" : ", " + counted(story.worlds.size(), "world"));
+}
+
+int report(const Context& context, const ReportOptions& options) {
+  const std::string& file = options.file;
   require_meant_run(context.dir);
   if (is_a_jobs_file(file, context.dir))
     throw Failure(PSET_BAD_ARGUMENT, "{} is a job's own file; choose another --output", file);
-  const Chronicle story = read_chronicle(context.dir);
+  Chronicle story = read_chronicle(context.dir);
+  if (!options.world.empty()) story = narrow_to_world(std::move(story), options.world);
   const std::string html = render_page(story);
   std::ofstream page(file);
   if (!page) throw system_failure("write " + file, PSET_BAD_ARGUMENT);
   if (!(page << html).flush()) throw system_failure("write " + file);
   context.out.say(
       summarize(story, file),
-      fmt::format("wrote {}: {}, {}, {}{}{}", file, counted(story.nodes.size(), "node"),
+      fmt::format("wrote {}: {}, {}, {}{}{}", file, describe_size(story),
                   counted(story.faults.size(), "fault"), counted(story.versions, "version"),
                   describe_cost(story), describe_verdict(story)));
   return story.gap.empty() ? kExitOk : kExitFailure;
@@ -97,10 +135,10 @@ int report(const Context& context, const std::string& file) {
 }  // namespace
 
 void add_report(Commands& commands) {
-  auto [app, file] =
+  auto [app, options] =
       commands.add("report", "Write one HTML page of faults, recoveries and racks", report);
-  file = "pset-report.html";
-  app.add_option("-o,--output", file, "The page")->type_name("FILE")->capture_default_str();
+  app.add_option("-o,--output", options.file, "The page")->type_name("FILE")->capture_default_str();
+  add_world_flag(app, options.world, "Only this world's faults and progress");
 }
 
 }  // namespace pset::cli

@@ -3,9 +3,11 @@
 
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
+#include "cli/commands/worlds.hpp"
 #include "cli/daemons.hpp"
 #include "cli/history/job_log.hpp"
 #include "cli/observer.hpp"
+#include "cli/run/finished_worlds.hpp"
 #include "cli/run/local_cluster.hpp"
 #include "cli/run/run_status.hpp"
 #include "cli/run/tasks.hpp"
@@ -33,6 +35,9 @@ Workload workload_for(const Context& context, const RunOptions& options, const L
   if (venue.nodes + venue.spare_nodes > kMaxLocalNodes) {
     throw Failure(PSET_BAD_ARGUMENT, "a local cluster has {} nodes at most", kMaxLocalNodes);
   }
+  if (layout.declares_worlds() && !options.mpi)
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "the layout declares worlds, which only launchers run; give --mpi");
   return options.mpi ? launchers_for(venue, layout, options.launch, options.grace, context.program)
                      : ranks_for(venue, layout, options.spares, context.program);
 }
@@ -52,6 +57,9 @@ std::string obstacle(const Result<Daemon>& daemon, bool starting) {
   const admin::Status& status = daemon->status;
   if (!status.in_touch) return "there was no quorum";
   if (status.ending || status.ended || (starting && status.epoch == Epoch())) return "";
+  // One short world waits for the slots of the next that ends, and idle spares wait for pset start.
+  if (status.declares_worlds)
+    return status.hindrance == Hindrance::kVacancy ? "no world could run, for lack of spares" : "";
   if (status.live <= status.spares || status.deserted) return kNoWorker;
   for (const StuckMeeting& stuck : status.stuck) {
     if (has_vacancy(*daemon, stuck.set)) {
@@ -72,10 +80,10 @@ bool all_know_of_the_end(const std::filesystem::path& state) {
 // One job from its launch to its end.
 class Supervisor {
  public:
-  Supervisor(const Context& context, const RunOptions& options)
+  Supervisor(const Context& context, const RunOptions& options, admin::Init init)
       : options_(options),
         state_(state_directory(context.dir)),
-        init_(options.cluster.job.request()),
+        init_(std::move(init)),
         workload_(workload_for(context, options, init_.layout)),
         cluster_(state_),
         tasks_(children_,
@@ -102,6 +110,7 @@ class Supervisor {
     } catch (const Interrupted&) {
       progress("stopping what is left of the job");
     }
+    if (init_.layout.declares_worlds()) tell_of_failed_worlds(state_);
     return end;
   }
 
@@ -321,7 +330,9 @@ class Supervisor {
 int run(const Context& context, const RunOptions& options) {
   outlive_readers();
   launch::raise_file_limit();  // each node takes one
-  const End end = Supervisor(context, options).run();
+  admin::Init init = options.cluster.job.request();
+  if (const std::optional<End> end = end_at_once(init.layout)) return conclude(context.out, *end);
+  const End end = Supervisor(context, options, std::move(init)).run();
   if (!options.mpi || context.out.is_json()) return conclude(context.out, end);
   // As under mpiexec, standard output is the program's alone.
   if (end.status != 0) {

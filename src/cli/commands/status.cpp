@@ -1,6 +1,9 @@
 // pset status
 #include "cli/commands/status.hpp"
 
+#include <algorithm>
+#include <map>
+
 #include "agreement/quorum.hpp"
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
@@ -11,6 +14,7 @@
 #include "cli/shortfall.hpp"
 #include "cli/which_run.hpp"
 #include "cli/words.hpp"
+#include "cli/world_list.hpp"
 
 namespace pset::cli {
 namespace {
@@ -135,13 +139,10 @@ Json describe_settings(const Settings& settings) {
           {"fanout", settings.fanout}};
 }
 
-Json describe_world(const admin::Status& status) {
+Json describe_attempt(const admin::Status& status) {
   const WorldState& world = status.world;
   if (world.set.name.empty()) return nullptr;
-  const auto age = [now = std::chrono::system_clock::now().time_since_epoch()](Duration time) {
-    return Json(
-        std::max<int64_t>((std::chrono::floor<Duration>(now) - time) / std::chrono::seconds(1), 0));
-  };
+  const auto age = [](Duration time) { return Json(seconds_since(time)); };
   const auto& checkpoint = status.checkpoint;
   return {{"set", to_text(world.set)},
           {"state", !world.current ? "over"
@@ -154,6 +155,18 @@ Json describe_world(const admin::Status& status) {
           {"flushed", status.flush.list.empty() ? Json() : Json(status.flush.list[0].number)},
           {"flush_failure", status.flush.failure ? Json(status.flush.failure->why) : Json()},
           {"progress_age_s", world.reports != 0 ? age(world.reported_at - world.quiet) : Json()}};
+}
+
+// Null unless the job declares worlds.
+Json describe_worlds(const admin::Status& status, const Json& sets) {
+  if (!status.declares_worlds) return nullptr;
+  std::map<std::string, WorldPlace> places;
+  for (const Json& set : sets) places[set["name"]] = {set["size"], set["vacant"]};
+  Json rows = Json::array();
+  for (const WorldRecord& world : status.worlds)
+    rows.push_back(
+        describe_world(world, places[world.name()], status.ended || status.ending, status.ended));
+  return rows;
 }
 
 std::string line(std::string_view label, std::string_view text) {
@@ -201,10 +214,7 @@ std::string render_nodes(const Json& job) {
 
 std::string render_world(const Json& world) {
   if (world.is_null()) return "";
-  const auto ago = [&](const char* key) {
-    const int64_t seconds = world[key];
-    return fmt::format("{}:{:02}:{:02} ago", seconds / 3600, seconds / 60 % 60, seconds % 60);
-  };
+  const auto ago = [&](const char* key) { return clock_text(world[key]) + " ago"; };
   std::string text = line("world", fmt::format("{}: {}; began {}, after {}", text_of(world["set"]),
                                                text_of(world["state"]), ago("age_s"),
                                                counted(world["restarts"], "restart")));
@@ -215,6 +225,28 @@ std::string render_world(const Json& world) {
     text += line("flush fails", text_of(world["flush_failure"]));
   if (!world["progress_age_s"].is_null())
     text += line("progress", ago("progress_age_s") + ", or later");
+  return text;
+}
+
+std::string render_worlds(const Json& worlds) {
+  if (worlds.is_null()) return "";
+  if (worlds.size() == 1) {
+    const Json& world = worlds[0];
+    const std::string end = world["status"].is_null()
+                                ? ""
+                                : fmt::format(" with status {}: {}", text_of(world["status"]),
+                                              text_of(world["reason"]));
+    return line("worlds",
+                fmt::format("{}: {}{}", text_of(world["name"]), text_of(world["state"]), end));
+  }
+  std::string text = line("worlds", count_by_state(worlds));
+  for (const char* state : {"short", "hung", "failed"}) {
+    std::vector<std::string> names;
+    for (const Json& world : worlds) {
+      if (world["state"] == state) names.push_back(world["name"]);
+    }
+    if (!names.empty()) text += line(state, list_some(names));
+  }
   return text;
 }
 
@@ -259,13 +291,14 @@ std::string render_meetings(const Json& job) {
 }
 
 struct StatusOptions {
+  std::string world;
   std::vector<std::string> states;
 };
 
 int status(const Context& context, const StatusOptions& options) {
   if (!options.states.empty()) return answer_is(context.dir, options.states);
   require_meant_run(context.dir);
-  Result<Daemon> daemon = find_daemon(context.dir, {.roster = true});
+  Result<Daemon> daemon = find_daemon(context.dir, status_request(options.world));
   if (!daemon) {
     if (const std::optional<End> end = find_end(context.dir).value_or(std::nullopt)) {
       throw Failure(PSET_ENDED,
@@ -273,6 +306,7 @@ int status(const Context& context, const StatusOptions& options) {
                     end->status);
     }
   }
+  if (daemon) require_world(*daemon, options.world);
   const Json job = describe_job(must(std::move(daemon)));
   context.out.print(job, render_job);
   if (job["state"] == "disk failed") return kExitFailure;
@@ -281,6 +315,16 @@ int status(const Context& context, const StatusOptions& options) {
 
 }  // namespace
 
+admin::GetStatus status_request(const std::string& world) {
+  return {.roster = true, .world = world, .worlds = world.empty()};
+}
+
+void require_world(const Daemon& daemon, const std::string& world) {
+  if (world.empty() || !daemon.status.worlds.empty()) return;
+  throw unknown_world(world,
+                      must(admin::call(daemon.dir, admin::GetStatus{.worlds = true})).worlds);
+}
+
 Json describe_job(const Daemon& daemon) {
   const admin::Status& status = daemon.status;
   Bitmap retired;
@@ -288,6 +332,7 @@ Json describe_job(const Daemon& daemon) {
     if (status.roster[seat].retired) retired.set(NodeId(seat));
   }
   const Sets sets(daemon);
+  const Json summaries = sets.summaries();
   const auto& ended = status.ended;
   return {{"job", status.job == JobId() ? Json(nullptr) : Json(to_text(status.job))},
           {"state", state_of(status)},
@@ -313,13 +358,14 @@ Json describe_job(const Daemon& daemon) {
             {"retired", hosts_of(status.roster, retired)}}},
           {"arp_waits", describe_arp_waits(status)},
           {"held", status.held},
-          {"world", describe_world(status)},
+          {"world", describe_attempt(status)},
+          {"worlds", describe_worlds(status, summaries)},
           {"processes", status.live},
           {"spares", status.reserves.usable},
           {"unusable_spares", describe_unusable(status)},
           {"vacancies", describe_vacancies(status.reserves)},
           {"emptied", status.emptied},
-          {"sets", sets.summaries()},
+          {"sets", summaries},
           {"stuck", describe_meetings(status, sets)},
           {"ended", ended ? Json{{"status", ended->status}, {"reason", ended->reason}} : Json()},
           {"unreported", ranges_of(status.ending ? status.supervised : Bitmap())},
@@ -338,7 +384,7 @@ std::string render_job(const Json& job) {
                                              text_of(job["state"]), text_of(job["epoch"])));
   if (const Json& ended = job["ended"]; !ended.is_null()) {
     return text + line("status", text_of(ended["status"])) +
-           line("reason", text_of(ended["reason"]));
+           line("reason", text_of(ended["reason"])) + render_worlds(job["worlds"]);
   }
   if (job["state"] == "ending") {
     return text + line("waiting for", "processes to exit on nodes " + text_of(job["unreported"]));
@@ -348,7 +394,7 @@ std::string render_job(const Json& job) {
   if (!disk.empty()) text += disk + line("", "this node has no vote until its log can be written");
   text += line("coordinator", render_node(job["coordinator"], job["coordinator_host"]));
   text += render_quorum(job["quorum"]) + render_nodes(job);
-  text += render_world(job["world"]);
+  text += render_worlds(job["worlds"]) + render_world(job["world"]);
   text += line("processes", fmt::format("{}, in {}", text_of(job["processes"]),
                                         counted(job["sets"].size(), "set")));
   return text + render_spares(job) + render_vacancies(job) + render_meetings(job);
@@ -363,6 +409,9 @@ void add_status(Commands& commands) {
       ->type_name("STATE,...")
       ->delimiter(',')
       ->check(CLI::IsMember(states_to_ask_for()));
+  app.add_option("world", options.world, "Show this world, and not all")
+      ->check(refuse_empty)
+      ->excludes("--is");
 }
 
 }  // namespace pset::cli

@@ -16,11 +16,13 @@
 #include "cli/observer.hpp"
 #include "cli/which_run.hpp"
 #include "cli/words.hpp"
+#include "cli/world_list.hpp"
 
 namespace pset::cli {
 namespace {
 
 struct TopOptions {
+  std::string world;
   Duration interval = std::chrono::seconds(1);
   uint64_t count = UINT64_MAX;
 };
@@ -87,7 +89,19 @@ class Screen {
   Descriptor signals_;
 };
 
+// A screen has room for few, so those that need an operator come first, and finished ones last.
+std::string render_worlds(Json worlds) {
+  const auto urgency = [](const Json& world) {
+    return world["state"] == "finished" ? 2 : world["state"] == "running" ? 1 : 0;
+  };
+  std::stable_sort(worlds.begin(), worlds.end(), [&](const Json& one, const Json& other) {
+    return urgency(one) < urgency(other);
+  });
+  return table_of_worlds(worlds);
+}
+
 std::string render_frame(const Json& job) {
+  if (!job["worlds"].is_null()) return render_job(job) + '\n' + render_worlds(job["worlds"]);
   Json sets = job["sets"];
   std::stable_sort(sets.begin(), sets.end(), [](const Json& one, const Json& other) {
     return one["epoch"] > other["epoch"];
@@ -95,9 +109,9 @@ std::string render_frame(const Json& job) {
   return render_job(job) + '\n' + table_of_sets(sets);
 }
 
-Result<Json> look(const Context& context) {
+Result<Json> look(const Context& context, const TopOptions& options) {
   try {
-    return describe_job(must(find_daemon(context.dir, {.roster = true})));
+    return describe_job(must(find_daemon(context.dir, status_request(options.world))));
   } catch (const Failure& failure) {
     return tl::unexpected(Error{failure.status(), failure.what()});
   }
@@ -108,7 +122,7 @@ void show_live(const Context& context, const TopOptions& options) {
   Screen screen;
   std::string known;
   for (uint64_t frame = 0; frame < options.count; ++frame) {
-    const Result<Json> job = look(context);
+    const Result<Json> job = look(context, options);
     if (job) known = render_frame(*job);
     const auto time = std::chrono::system_clock::now().time_since_epoch();
     Screen::draw(fmt::format("pset top     {}     q quits\n{}\n{}",
@@ -121,7 +135,7 @@ void show_live(const Context& context, const TopOptions& options) {
 void print_frames(const Context& context, const TopOptions& options) {
   for (uint64_t frame = 0; frame < options.count; ++frame) {
     if (frame > 0) std::this_thread::sleep_for(options.interval);
-    const Json job = must(look(context));
+    const Json job = must(look(context, options));
     context.out.print(job, [](const Json& seen) { return render_frame(seen) + '\n'; });
     if (!job["ended"].is_null()) return;
   }
@@ -132,7 +146,7 @@ int top(const Context& context, const TopOptions& options) {
     throw Failure(PSET_BAD_ARGUMENT, "--interval must be at least 100ms");
   }
   require_meant_run(context.dir);
-  must(find_daemon(context.dir));
+  require_world(must(find_daemon(context.dir, {.world = options.world})), options.world);
   const bool terminal = isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
   if (terminal && !context.out.is_json()) {
     show_live(context, options);
@@ -146,6 +160,7 @@ int top(const Context& context, const TopOptions& options) {
 
 void add_top(Commands& commands) {
   auto [app, options] = commands.add("top", "Show the status and the sets live, newest first", top);
+  app.add_option("world", options.world, "Show this world, and not all")->check(refuse_empty);
   add_duration(app, "--interval", options.interval, "Time between updates");
   app.add_option("--count", options.count, "Stop after this many updates");
 }

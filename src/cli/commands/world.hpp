@@ -1,27 +1,17 @@
-// The flags with which a command that restarts a world first waits for its next checkpoint.
+// What the commands that act on a running MPI world share.
 #pragma once
 
-#include "base/bitmap.hpp"
-#include "cli/commands.hpp"
-#include "directory/request.hpp"
-#include "wire/stream.hpp"
+#include <string>
+
+#include "cli/daemons.hpp"
 
 namespace pset::cli {
 
-class PlannedMove {
- public:
-  void add_flags(CLI::App& app);
-  [[nodiscard]] bool is_asked() const { return asked_; }
-  // Returns when the move may be made: at once, without the flags. `drained` are the nodes that it
-  // takes out, if it does no more. All calls share one timeout.
-  std::optional<AfterCommit> await_checkpoint(const std::filesystem::path& dir,
-                                              const Bitmap& drained = {}) const;
-
- private:
-  bool asked_ = false;
-  std::optional<std::string> signal_;
-  Duration timeout_ = std::chrono::hours(1);
-  Time began_ = current_time();
-};
+// Any signal but a warning would end or stop ranks, which their launchers would take for a crash.
+[[nodiscard]] int parse_warning(const std::string& text);
+// Fails if the job has ended.
+void require_running(const admin::Status& status);
+// The world of that name, as of now. Without a name, the job must have just one that has not ended.
+[[nodiscard]] WorldRecord choose_world(const Daemon& daemon, const std::string& name);
 
 }  // namespace pset::cli

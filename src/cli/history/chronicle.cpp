@@ -1,10 +1,9 @@
 #include "cli/history/chronicle.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 #include "cli/history/page.hpp"
-#include "cli/history/replay.hpp"
+#include "cli/history/world_stories.hpp"
 #include "cli/observer.hpp"
 #include "cli/run/run_status.hpp"
 #include "cli/words.hpp"
@@ -30,22 +29,13 @@ class Chronicler {
     story_.coordinator = replay_.coordinator();
     // Compaction drops most meetings, but each that stays has its number.
     for (const auto& [name, set] : story_.sets) story_.meetings += view().all_meetings(name);
-    for (Fault& fault : story_.faults) {
-      const auto timed = replay_.repairs().find(fault.stages.epoch);
-      if (timed != replay_.repairs().end()) fault.stages = timed->second;
-      end_work_at_silence(fault);
-    }
     close_nodes();
     judge();
     return std::move(story_);
   }
 
  private:
-  struct Blame {
-    size_t fault = 0;
-    std::string world;
-    uint64_t meeting = 0;  // that told of it, of all on that name
-  };
+  using LostBySet = std::map<std::string, LostWork>;
 
   [[nodiscard]] const View& view() const { return replay_.directory().view(); }
 
@@ -58,12 +48,13 @@ class Chronicler {
     switch (event.kind) {
       case EventKind::kProgress:
         work_.advance(event.time, *event.change, view());
-        return end_outage(event.time);
+        return ledger_of(event.change->note->world.name).end_outage(event.time);
       case EventKind::kVersion:
         note_versions(event);
         note_faults(event);
         note_planned_restart(event);
-        return recoveries_.advance(event.time, *event.change, replay_.directory().view());
+        note_worlds(event);
+        return advance_recoveries(event);
       case EventKind::kDeparture:
         return note_faults(event);
       case EventKind::kAttach:
@@ -72,10 +63,10 @@ class Chronicler {
         return;
       case EventKind::kMeeting:
         work_.advance(event.time, *event.change, view());
-        return recoveries_.advance(event.time, *event.change, replay_.directory().view());
+        return advance_recoveries(event);
       case EventKind::kValue:
         note_commit(event);
-        outage_of_.reset();  // it ended at some unknown time before this checkpoint
+        ledger_of(event.about).forget_outage();
         return work_.advance(event.time, *event.change, view());
       case EventKind::kExit:
         return;
@@ -88,10 +79,8 @@ class Chronicler {
           return note_rank(event, *event.world);
         break;
       case EventKind::kEnd:
-        if (event.by == kLauncher && blamed_ &&
-            blamed_->meeting == view().all_meetings(blamed_->world)) {
-          recoveries_.note_fatal(blamed_->fault);
-        }
+        if (event.by == kLauncher)
+          faults_.give_up(replay_.directory().only_world().name(), Recovery::State::kFatal);
         break;
       case EventKind::kElection:
         unheard_ = {before, event.time};
@@ -103,7 +92,33 @@ class Chronicler {
         break;
     }
     const std::string host = event.origin ? replay_.host_of(*event.origin) : "";
-    story_.milestones.push_back({event.time, replay_.headline(event) + name_asker(event.by, host)});
+    add_milestone(event.about, {event.time, replay_.headline(event) + name_asker(event.by, host)});
+  }
+
+  // The one that has the outages of the world with this name.
+  FaultLedger& ledger_of(const std::string& name) {
+    WorldStories::World* world = worlds_.find(name);
+    return world != nullptr ? world->faults : faults_;
+  }
+
+  void advance_recoveries(const Event& event) {
+    faults_.advance(event);
+    worlds_.advance(event);
+  }
+
+  void add_milestone(const std::string& about, const Milestone& milestone) {
+    story_.milestones.push_back(milestone);
+    if (WorldStories::World* world = worlds_.find(about))
+      world->story.milestones.push_back(milestone);
+  }
+
+  void note_worlds(const Event& event) {
+    for (const EndWorld& ended : event.change->worlds_ended) {
+      const std::string& name = ended.world.name;
+      if (ended.end.status == 0 || ended.world.version == Version()) continue;
+      faults_.give_up(name, Recovery::State::kGivenUp);
+      ledger_of(name).give_up(name, Recovery::State::kGivenUp);
+    }
   }
 
   void note_commit(const Event& event) {
@@ -123,39 +138,27 @@ class Chronicler {
     if (to <= from) return;
     work_.stand_still(from, to);
     story_.down += to - from;
+    worlds_.stand_still(to - from);
     story_.milestones.push_back(
         {event.time, "the daemons were down for up to " + rough_duration(to - from)});
   }
 
-  // Work stops when a node falls silent, and the recovery is counted from then on.
-  static void end_work_at_silence(Fault& fault) {
-    if (!fault.lost) return;
-    const Duration silence = std::min(fault.lost->time, fault.before_verdict());
-    fault.lost->time -= silence;
-    if (fault.outage) *fault.outage += silence;
-  }
-
-  // It is charged to the fault that began it, so that no time counts twice.
-  void end_outage(Duration time) {
-    if (!outage_of_) return;
-    Fault& fault = story_.faults[*outage_of_];
-    fault.outage = std::max(time - fault.time, Duration());
-    outage_of_.reset();
-  }
-
-  // The meeting that tells of it comes next, and begins the new world.
   void note_rank(const Event& event, const WorldEnd& end) {
     event.nodes.for_each([&](NodeId node) { blame(node, NodeState::kProcessFault); });
-    recoveries_.add_fault(end.time, {{end.world.name}});
-    const SetPointer next = replay_.directory().view().find(end.world.name);
-    story_.faults.push_back({.time = end.time,
-                             .what = event.why,
-                             .processes = 1,
-                             .versions = {to_text(next->id)},
-                             .hosts = replay_.hosts_of(event.nodes),
-                             .lost = work_.interrupt(end.time, end.world.name)});
-    if (!outage_of_) outage_of_ = story_.faults.size() - 1;
-    blamed_ = {story_.faults.size() - 1, end.world.name, view().all_meetings(end.world.name)};
+    const std::string& name = end.world.name;
+    Fault fault{.time = end.time,
+                .what = event.why,
+                .processes = 1,
+                .versions = {to_text(view().find(name)->id)},
+                .hosts = replay_.hosts_of(event.nodes),
+                .lost = work_.interrupt(end.time, name),
+                .number = faults_.size()};
+    if (WorldStories::World* world = worlds_.find(name)) {
+      fault.worlds = {name};
+      world->faults.add_rank(fault, name);
+    }
+    faults_.add_rank(std::move(fault), name);
+    ledger_of(name).begin_outage();
   }
 
   void note_versions(const Event& event) {
@@ -173,8 +176,8 @@ class Chronicler {
 
   void note_faults(const Event& event) {
     if (event.change->departed.empty()) return;
-    Fault fault{.time = event.time, .what = event.why};
-    std::set<std::vector<std::string>> losses;
+    Fault fault{.time = event.time, .what = event.why, .number = faults_.size()};
+    FaultLedger::Losses losses;
     const View& before = event.change->sets.empty() ? view() : replay_.before();
     const std::map<std::string, IdSet> awaited = awaited_in(before);
     for_each_departure(*event.change, [&](ProcessId process, Cause cause) {
@@ -186,23 +189,59 @@ class Chronicler {
     if (fault.processes == 0) return;
     for (const SetChange& change : event.change->sets) fault.versions.push_back(to_text(change));
     if (!fault.versions.empty()) fault.stages.epoch = view().epoch();
-    fault.lost = interrupt_sets(event);
+    const LostBySet lost = interrupt_sets(event);
+    fault.lost = most_of(lost);
     fault.hosts = replay_.hosts_of(event.nodes);
     fault.effects = replay_.effects(event);
-    recoveries_.add_fault(event.time, losses, before);
-    entries_[story_.faults.size()] = event.index;
+    charge_worlds(fault, event, losses, lost);
+    faults_.add_departure(std::move(fault), event.index, losses, before);
     const auto ends_world = [&](const SetChange& set) { return replay_.is_world(set.set.name); };
-    if (!outage_of_ && std::ranges::any_of(event.change->sets, ends_world))
-      outage_of_ = story_.faults.size();
-    story_.faults.push_back(std::move(fault));
+    if (!replay_.directory().declares_worlds() &&
+        std::ranges::any_of(event.change->sets, ends_world))
+      faults_.begin_outage();
   }
 
-  // The most work that any of the changed sets has to do again.
-  std::optional<LostWork> interrupt_sets(const Event& event) {
-    std::optional<LostWork> most;
+  // Each declared world that has lost a process gets the fault with its own part of the cost.
+  void charge_worlds(Fault& fault, const Event& event, const FaultLedger::Losses& losses,
+                     const LostBySet& lost) {
+    std::set<std::string> struck;
+    for (const std::vector<std::string>& sets : losses) struck.insert(sets.begin(), sets.end());
+    for (const std::string& name : struck) {
+      WorldStories::World* world = worlds_.find(name);
+      if (world == nullptr) continue;
+      Fault own{.time = fault.time,
+                .what = fault.what,
+                .processes = fault.processes,
+                .hosts = fault.hosts,
+                .stages = fault.stages,
+                .number = fault.number,
+                .worlds = {name}};
+      if (const SetPointer set = view().find(name)) own.versions = {to_text(set->id)};
+      std::ranges::copy_if(
+          fault.effects, std::back_inserter(own.effects),
+          [&](const std::string& effect) { return effect.starts_with(name + ' '); });
+      if (lost.contains(name)) own.lost = lost.at(name);
+      world->faults.add_departure(std::move(own), event.index, {{name}}, {});
+      world->faults.begin_outage();
+      fault.worlds.push_back(name);
+    }
+  }
+
+  // The work that each of the changed sets has to do again.
+  LostBySet interrupt_sets(const Event& event) {
+    LostBySet lost;
     for (const SetChange& change : event.change->sets) {
-      const std::optional<LostWork> lost = work_.interrupt(event.time, change.set.name);
-      if (lost && (!most || lost->time > most->time)) most = lost;
+      if (change.deleted && worlds_.find(change.set.name) != nullptr) continue;
+      if (const auto work = work_.interrupt(event.time, change.set.name))
+        lost[change.set.name] = *work;
+    }
+    return lost;
+  }
+
+  static std::optional<LostWork> most_of(const LostBySet& lost) {
+    std::optional<LostWork> most;
+    for (const auto& [set, work] : lost) {
+      if (!most || work.time > most->time) most = work;
     }
     return most;
   }
@@ -212,27 +251,39 @@ class Chronicler {
     const auto is_moved = [](const Departed& departed) { return departed.cause != Cause::kLeft; };
     const auto changes_world = [&](const SetChange& change) {
       const SetPointer old = replay_.before().find(change.set.name);
-      const WorldState& world = replay_.directory().world();
-      return old && replay_.is_world(change.set.name) &&
-             (old->digest != change.digest || (world.restart_asked && !world.hung));
+      const WorldRecord* world = replay_.directory().world(change.set.name);
+      const bool is_asked = world != nullptr && world->state.restart_asked && !world->state.hung;
+      return old && replay_.is_world(change.set.name) && (old->digest != change.digest || is_asked);
     };
     if (std::ranges::none_of(event.change->departed, is_moved) &&
         std::ranges::none_of(event.change->sets, changes_world)) {
       return;
     }
-    const std::optional<LostWork> lost = interrupt_sets(event);
-    if (!lost || lost->time == Duration()) return;  // or a fault has been charged with it
-    story_.planned_loss = story_.planned_loss.value_or(Duration()) + lost->time;
-    story_.milestones.push_back(
-        {event.time, fmt::format("{}; work lost {}, after checkpoint {}", replay_.headline(event),
-                                 rough_duration(lost->time), lost->checkpoint)});
+    const LostBySet lost = interrupt_sets(event);
+    const auto charge = [&](Chronicle& story, const LostWork& work) {
+      if (work.time == Duration()) return;  // or a fault has been charged with it
+      add_loss(
+          story, work.time,
+          {event.time, fmt::format("{}; work lost {}, after checkpoint {}", replay_.headline(event),
+                                   rough_duration(work.time), work.checkpoint)});
+    };
+    charge(story_, most_of(lost).value_or(LostWork()));
+    for (const auto& [name, work] : lost) {
+      if (WorldStories::World* world = worlds_.find(name)) charge(world->story, work);
+    }
   }
 
   void note_lost_memory(const Event& event, const std::string& set) {
     const Duration lost = work_.lose_memory(set);
-    story_.planned_loss = story_.planned_loss.value_or(Duration()) + lost;
-    story_.milestones.push_back(
-        {event.time, fmt::format("{}; further work lost {}", event.why, rough_duration(lost))});
+    const Milestone loss{event.time,
+                         fmt::format("{}; further work lost {}", event.why, rough_duration(lost))};
+    add_loss(story_, lost, loss);
+    if (WorldStories::World* world = worlds_.find(set)) add_loss(world->story, lost, loss);
+  }
+
+  static void add_loss(Chronicle& story, Duration lost, const Milestone& milestone) {
+    story.planned_loss = story.planned_loss.value_or(Duration()) + lost;
+    story.milestones.push_back(milestone);
   }
 
   // The layout's sets that have yet to be formed, with those who were to be in them.
@@ -276,20 +327,14 @@ class Chronicler {
     raise(node, state);
   }
 
-  // Work stands still from the fault itself, and goes on only when the old ranks' leases are over.
-  void add_waits(Fault& fault, Index entry) const {
-    if (fault.recovery.state != Recovery::State::kRecovered) return;
-    Duration& taken = fault.recovery.taken;
-    if (const auto end = replay_.lease_ends().find(entry); end != replay_.lease_ends().end())
-      taken = std::max(taken, end->second - fault.time);
-    taken += fault.before_verdict();
-  }
-
   void judge() {
     const Directory& directory = replay_.directory();
     const Reserves reserves = survey_reserves(directory, story_.last);
     story_.spares_left = reserves.usable;
     story_.spares_unusable = directory.spare_count() - reserves.usable;
+    for (const auto& [name, world] : directory.worlds()) {
+      if (world.end && world.end->status != 0) story_.problems.push_back(explain_end(world));
+    }
     // Members that leave are how a job finishes, so their places count only while it runs.
     for (const VacantRanks& vacant : reserves.vacant) {
       if (story_.end && vacant.why == Unfilled::kLeft) continue;
@@ -306,12 +351,8 @@ class Chronicler {
     }
     const std::optional<End>& end = directory.ended();
     const bool finished = end && end->status == 0 && (end->by_program || is_by_exits(*end));
-    const std::vector<Recovery> recoveries =
-        std::move(recoveries_).finish(directory.view(), finished);
-    for (size_t fault = 0; fault < recoveries.size(); ++fault) {
-      story_.faults[fault].recovery = recoveries[fault];
-      add_waits(story_.faults[fault], entries_[fault]);
-    }
+    story_.faults = std::move(faults_).close(finished);
+    std::move(worlds_).close(story_);
     if (story_.unrecovered() == 0) return;
     story_.problems.push_back("it has not recovered from " +
                               counted(story_.unrecovered(), "fault"));
@@ -336,12 +377,10 @@ class Chronicler {
   Chronicle story_;
   Bitmap used_;                   // nodes that have had a process
   std::optional<Layout> layout_;  // the directory drops its sets once all are formed
-  Recoveries recoveries_{[this](const Set& set) { return is_damaged(set, replay_.directory()); }};
-  std::map<size_t, Index> entries_;  // by fault
+  FaultLedger faults_{replay_};
+  WorldStories worlds_{replay_};
   WorkLedger work_;
   std::pair<Duration, Duration> unheard_;  // from the entry before the last election until that
-  std::optional<size_t> outage_of_;        // the fault since which no world has made progress
-  std::optional<Blame> blamed_;            // the last of a rank
 };
 
 // A daemon that hears a quorum may still be far behind it. Returns why that can't be ruled out.
@@ -360,77 +399,26 @@ std::string catch_up(const std::filesystem::path& dir) {
 
 }  // namespace
 
-Duration Fault::before_verdict() const {
-  const auto count = std::min<ptrdiff_t>(std::ssize(stages.times), RepairStages::kAlarm);
-  return std::accumulate(stages.times.begin(), stages.times.begin() + count, Duration());
-}
-
-std::vector<Duration> Chronicle::recoveries() const {
-  std::vector<Duration> times;
-  for (const Fault& fault : faults) {
-    if (fault.recovery.state == Recovery::State::kRecovered) times.push_back(fault.recovery.taken);
-  }
-  std::ranges::sort(times);
-  return times;
-}
-
-size_t Chronicle::unrecovered() const {
-  return std::ranges::count_if(faults, &Recovery::pending, &Fault::recovery);
-}
-
-std::string Chronicle::slowest_host(const Fault& fault) const {
-  const std::optional<NodeId>& node = fault.stages.slowest;
-  return node && node->value < nodes.size() ? nodes[node->value].host.name : "";
-}
-
-std::optional<Duration> Chronicle::lost_work() const {
-  std::optional<Duration> total = planned_loss;
-  for (const Fault& fault : faults) {
-    if (fault.lost) total = total.value_or(Duration()) + fault.lost->time;
-  }
-  return total;
-}
-
-std::optional<double> Chronicle::share_of_faults() const {
-  Duration total{};
-  for (const Fault& fault : faults) total += fault.outage.value_or(Duration());
-  if (total == Duration() || last <= begin) return std::nullopt;
-  total += lost_work().value_or(Duration()) - planned_loss.value_or(Duration());
-  return std::chrono::duration<double>(total) / (last - begin);
-}
-
-TimeShares Chronicle::time_shares() const {
-  if (last <= begin) return {};
-  std::vector<std::pair<Duration, Duration>> spans;
-  for (const Fault& fault : faults) {
-    const Duration from = fault.time - fault.before_verdict();
-    const Duration taken = std::max(fault.recovery.taken, fault.outage.value_or(Duration()));
-    spans.emplace_back(from, fault.recovery.pending() ? last : std::min(from + taken, last));
-  }
-  std::ranges::sort(spans);
-  Duration restarting{};
-  for (Duration counted_until = begin; const auto& [from, to] : spans) {
-    restarting += std::max(to - std::max(from, counted_until), Duration());
-    counted_until = std::max(counted_until, to);
-  }
-  TimeShares shares;
-  const auto take = [&](Duration time) {
-    const double share =
-        std::min(std::chrono::duration<double>(time) / (last - begin), shares.useful);
-    shares.useful -= share;
-    return share;
-  };
-  shares.down = take(down);
-  shares.restarting = take(restarting);
-  shares.redone = take(lost_work().value_or(Duration()));
-  return shares;
-}
-
 Chronicle read_chronicle(const std::filesystem::path& dir) {
   const std::string doubt = catch_up(dir);
   Chronicle story = Chronicler(dir).read();
   if (story.gap.empty() && !story.end) story.gap = doubt;
   return story;
+}
+
+Chronicle narrow_to_world(Chronicle job, const std::string& name) {
+  std::vector<std::string> names;
+  for (Chronicle& story : job.worlds) {
+    names.push_back(story.world.value().name);
+    if (names.back() != name) continue;
+    story.gap = job.gap;
+    story.nodes = std::move(job.nodes);
+    story.coordinator = job.coordinator;
+    story.spares_left = job.spares_left;
+    story.spares_unusable = job.spares_unusable;
+    return std::move(story);
+  }
+  throw names.empty() ? no_declared_worlds() : unknown_name("world", name, names);
 }
 
 }  // namespace pset::cli

@@ -11,6 +11,7 @@
 #include "agreement/entry.hpp"
 #include "cli/history/lost_work.hpp"
 #include "cli/history/recoveries.hpp"
+#include "cli/world_list.hpp"
 #include "directory/repair_stages.hpp"
 
 namespace pset::cli {
@@ -26,6 +27,8 @@ struct Fault {
   std::optional<LostWork> lost;
   std::optional<Duration> outage;  // until a later MPI world's first progress
   RepairStages stages;
+  size_t number = 0;                // its place among the job's faults
+  std::vector<std::string> worlds;  // of those that the job declares, the ones that it struck
 
   // From the first sign of it until `time`.
   [[nodiscard]] Duration before_verdict() const;
@@ -68,6 +71,15 @@ struct NodeStory {
   uint32_t faults = 0;  // processes that failed on it
 };
 
+// What only the story of one declared world has.
+struct WorldStory {
+  std::string name;
+  WorldPhase phase = WorldPhase::kStarting;
+  uint32_t ranks = 0;
+  uint64_t restarts = 0;
+};
+
+// The story of a job, or of one world that it declares.
 struct Chronicle {
   JobId job;
   Duration begin{};  // times count from the Unix epoch
@@ -87,21 +99,27 @@ struct Chronicle {
   std::map<std::string, std::vector<Commit>> commits;  // by set, in order
   std::vector<Milestone> milestones;
   std::map<std::string, SetStory> sets;
-  std::vector<NodeStory> nodes;  // by NodeId
+  std::vector<NodeStory> nodes;   // by NodeId
+  std::vector<Chronicle> worlds;  // by name. They have no nodes, spares or worlds of their own
+  std::optional<WorldStory> world;
 
   // Of the faults that were recovered from, in rising order.
   [[nodiscard]] std::vector<Duration> recoveries() const;
   [[nodiscard]] size_t unrecovered() const;
   // The last to come to the repair's meeting; empty if that is not known.
   [[nodiscard]] std::string slowest_host(const Fault& fault) const;
-  // Of the faults and planned restarts for which it is known, if there are any.
+  // Of the faults and planned restarts for which it is known, if there are any. It is the sum of
+  // the worlds' own, if the job declares some.
   [[nodiscard]] std::optional<Duration> lost_work() const;
   // The part of the run that went on outages, and on the work that their faults undid.
   [[nodiscard]] std::optional<double> share_of_faults() const;
-  // Faults whose recoveries overlap count once. Work that nothing shows to be lost is useful.
+  // Faults whose recoveries overlap count once. Work that nothing shows to be lost is useful. In
+  // this and in share_of_faults(), declared worlds count by their ranks and lifetimes.
   [[nodiscard]] TimeShares time_shares() const;
 };
 
 [[nodiscard]] Chronicle read_chronicle(const std::filesystem::path& dir);
+// One world's story, with the job's nodes and spares. Fails with a suggestion for an unknown name.
+[[nodiscard]] Chronicle narrow_to_world(Chronicle job, const std::string& name);
 
 }  // namespace pset::cli

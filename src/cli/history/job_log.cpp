@@ -68,6 +68,10 @@ JobLog::JobLog(const fs::path& dir) {
 
 JobLog JobLog::from_files(const fs::path& dir) {
   must(check_owner(dir));
+  return of_earlier_run(dir);
+}
+
+JobLog JobLog::of_earlier_run(const fs::path& dir) {
   JobLog log;
   log.read_alone(dir);
   log.note_damage();
@@ -241,11 +245,11 @@ void await_end_on_disk(const fs::path& dir) {
   }
 }
 
-int conclude(const Output& out, const End& end) {
+int conclude(const Output& out, const End& end, const std::string& world) {
   try {
     out.say({{"status", end.status}, {"reason", end.reason}},
-            fmt::format("the job has ended with status {}{}{}", end.status,
-                        end.reason.empty() ? "" : ": ", end.reason));
+            fmt::format("{} has ended with status {}{}{}", world.empty() ? "the job" : world,
+                        end.status, end.reason.empty() ? "" : ": ", end.reason));
   } catch (const Failure& failure) {
     progress(failure.what());  // the status decides whether the job runs again
   }

@@ -21,6 +21,8 @@ class JobLog {
   explicit JobLog(const std::filesystem::path& dir);
   // The same without asking a daemon, for a caller whose own call has just had no answer.
   [[nodiscard]] static JobLog from_files(const std::filesystem::path& dir);
+  // From the files too, whichever job the caller is of.
+  [[nodiscard]] static JobLog of_earlier_run(const std::filesystem::path& dir);
 
   // The last entry that is known to be committed.
   [[nodiscard]] Index last() const { return last_; }
@@ -66,7 +68,8 @@ class JobLog {
 // A daemon knows of the end a moment before its log does, which a script may be about to copy.
 void await_end_on_disk(const std::filesystem::path& dir);
 
-// Prints the end, and returns its status as an exit code that is 0 only for 0.
-[[nodiscard]] int conclude(const Output& out, const End& end);
+// Prints the end, and returns its status as an exit code that is 0 only for 0. With a name,
+// the end is that world's.
+[[nodiscard]] int conclude(const Output& out, const End& end, const std::string& world = "");
 
 }  // namespace pset::cli

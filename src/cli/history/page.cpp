@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <unordered_map>
 
 #include "cli/output.hpp"
@@ -27,6 +28,8 @@ svg { width: 100%; font-size: 12px } line { stroke: #dfe4ec } .note { fill: #566
 .fault { fill: #c62828 } .recovery { fill: #00796b } .version { fill: #3566c4 }
 .milestone { fill: #566173 } polyline { fill: none; stroke: #3566c4; stroke-width: 1.5 }
 .memory { fill: #fff; stroke: #3566c4 }
+.life { fill: #d3e0f2 } .life.failed { fill: #f6c3c0 } .life.short { fill: #fbd38d }
+.commits { stroke: #3566c4 } .faults { stroke: #c62828; stroke-width: 2.5 }
 .racks div { font-size: 10px; color: #566173 } .racks .hit { color: #c62828; font-weight: bold }
 .racks span { display: grid; gap: 1px; grid-template-columns: repeat(var(--columns), 9px) }
 .legend { gap: 16px; margin-bottom: 10px } .legend i { display: inline-block; margin-right: 5px }
@@ -80,8 +83,9 @@ std::string render_heading(const Chronicle& story) {
                               rough_duration(story.last - story.begin), story.end->status,
                               story.end->reason)
                 : "The log shows no end; its last event is at " + format_time(story.last) + ".";
+  const std::string world = story.world ? ", world " + escape_html(story.world->name) : "";
   return fmt::format("<title>pset job {0}</title>\n<h1>pset job {0}</h1>\n<p>Began {1}. {2}</p>\n",
-                     to_text(story.job), format_time(story.begin), escape_html(outcome));
+                     to_text(story.job) + world, format_time(story.begin), escape_html(outcome));
 }
 
 std::string render_verdict(const Chronicle& story) {
@@ -90,11 +94,11 @@ std::string render_verdict(const Chronicle& story) {
                        escape_html(story.gap));
   }
   const bool whole = story.problems.empty();
-  return fmt::format(
-      "<p class=\"verdict{}\"><b>{}</b><br>{}.</p>\n", whole ? "" : " broken",
-      fmt::format("The job {} {}whole", story.end ? "was" : "is", whole ? "" : "NOT "),
-      whole ? "No rank lacks a process, and no recovery is outstanding"
-            : escape_html(list_some(story.problems, "; ")));
+  return fmt::format("<p class=\"verdict{}\"><b>{}</b><br>{}.</p>\n", whole ? "" : " broken",
+                     fmt::format("The {} {} {}whole", story.world ? "world" : "job",
+                                 story.end ? "was" : "is", whole ? "" : "NOT "),
+                     whole ? "No rank lacks a process, and no recovery is outstanding"
+                           : escape_html(list_some(story.problems, "; ")));
 }
 
 std::string render_figures(const Chronicle& story) {
@@ -102,8 +106,14 @@ std::string render_figures(const Chronicle& story) {
   const auto figure = [&](const auto& value, const char* name) {
     html += fmt::format("<div><b>{}</b>{}</div>", value, name);
   };
-  figure(story.nodes.size(), "nodes");
-  figure(story.attached, "processes attached");
+  if (story.world) {
+    figure(story.world->ranks, "ranks");
+    figure(story.world->restarts, "restarts");
+  } else {
+    figure(story.nodes.size(), "nodes");
+    figure(story.attached, "processes attached");
+  }
+  if (!story.worlds.empty()) figure(story.worlds.size(), "worlds");
   figure(story.faults.size(), story.faults.size() == 1 ? "fault" : "faults");
   if (story.unrecovered() > 0) {
     figure(story.unrecovered(), "not recovered");
@@ -200,6 +210,24 @@ std::string render_stages(const Chronicle& story) {
   return rows.empty() ? "" : render_table("Stages of each repair", head, rows);
 }
 
+std::string render_table_of_worlds(const Chronicle& story) {
+  if (story.worlds.empty()) return "";
+  std::vector<Row> rows;
+  for (const Chronicle* world : notable_worlds(story, kMostRows)) {
+    const WorldStory& facts = world->world.value();
+    const std::optional<Duration> lost = world->lost_work();
+    rows.push_back(
+        {facts.name, to_text(facts.phase), std::to_string(facts.ranks),
+         rough_duration(world->last - world->begin), std::to_string(facts.restarts),
+         lost ? rough_duration(*lost) : "",
+         fmt::format("{:.1f}%", 100 * world->time_shares().useful),
+         world->end ? fmt::format("{}: {}", world->end->status, world->end->reason) : ""});
+  }
+  return render_table(
+      rows.size() < story.worlds.size() ? "The worlds with the most trouble" : "Each world",
+      {"Name", "State", "Ranks", "Time", "Restarts", "Work lost", "Useful", "Status"}, rows);
+}
+
 std::string render_tables(const Chronicle& story) {
   std::vector<Row> faults;
   for (const Fault& fault : story.faults) {
@@ -212,8 +240,11 @@ std::string render_tables(const Chronicle& story) {
   }
   std::vector<Row> milestones;
   for (const auto& [time, what] : story.milestones) milestones.push_back({format_time(time), what});
+  std::set<std::string_view> worlds;
+  for (const Chronicle& world : story.worlds) worlds.insert(world.world.value().name);
   std::vector<Row> sets;
   for (const auto& [name, set] : story.sets) {
+    if (worlds.contains(name)) continue;
     sets.push_back({name + (set.deleted ? " (deleted)" : ""), std::to_string(set.times.size()),
                     std::to_string(set.size), std::to_string(set.vacancies)});
   }
@@ -221,9 +252,11 @@ std::string render_tables(const Chronicle& story) {
              "Faults",
              {"Logged at", "Hosts", "What", "Ranks", "New versions", "Recovery", "Work lost"},
              faults) +
-         render_stages(story) +
+         render_table_of_worlds(story) + render_stages(story) +
          render_table("Elections and operators", {"Logged at", "What"}, milestones) +
-         render_table("Sets", {"Name", "Versions", "Last size", "Vacant"}, sets);
+         (sets.empty() && !worlds.empty()
+              ? ""
+              : render_table("Sets", {"Name", "Versions", "Last size", "Vacant"}, sets));
 }
 
 }  // namespace

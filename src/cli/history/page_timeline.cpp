@@ -8,8 +8,7 @@
 namespace pset::cli {
 namespace {
 
-constexpr int kLeft = 170;  // for the lanes' names
-constexpr int kWidth = 900;
+constexpr int kLeft = TimeAxis::kLeft;
 constexpr int kMarkWidth = 3;  // events closer than this share a mark
 constexpr int kLaneHeight = 22;
 constexpr int kBarsHeight = 70;
@@ -24,9 +23,7 @@ using Lane = std::map<int, Mark>;  // by x
 
 class Timeline {
  public:
-  explicit Timeline(const Chronicle& story)
-      : story_(story),
-        span_(std::max<Duration>(story.last - story.begin, std::chrono::milliseconds(10))) {}
+  explicit Timeline(const Chronicle& story) : story_(story), axis_(story) {}
 
   std::string render() && {
     draw_faults();
@@ -37,18 +34,12 @@ class Timeline {
     }
     draw("elections, operators", "", milestones, "milestone", kLaneHeight);
     return fmt::format(R"(<svg viewBox="0 0 {} {}" role="img" aria-label="Timeline">{}{}</svg>)",
-                       kLeft + kWidth + 30, top_ + 24, axis(), lanes_);
+                       TimeAxis::kFullWidth, top_ + 24, axis_.render(0, top_ + 4), lanes_);
   }
 
  private:
-  [[nodiscard]] int x_of(Duration since_begin) const {
-    const double part =
-        std::clamp(static_cast<double>(since_begin.count()) / span_.count(), 0., 1.);
-    return kLeft + static_cast<int>(part * kWidth) / kMarkWidth * kMarkWidth;
-  }
-
   void add(Lane& lane, Duration time, double weight, const std::string& title) const {
-    Mark& mark = lane[x_of(time - story_.begin)];
+    Mark& mark = lane[kLeft + (axis_.x_of(time) - kLeft) / kMarkWidth * kMarkWidth];
     if (mark.events++ > 0 && weight <= mark.weight) return;
     mark.weight = weight;
     mark.title = fmt::format("+{}: {}", rough_duration(time - story_.begin), title);
@@ -76,35 +67,35 @@ class Timeline {
     if (!pending.empty()) draw("not recovered", "", pending, "fault", kLaneHeight);
   }
 
-  // The largest sets get a lane each, and the rest share one.
+  // The largest sets get a lane each, and the rest share one. Declared worlds have their own
+  // picture.
   void draw_versions() {
     std::vector<const decltype(story_.sets)::value_type*> sets;
     sets.reserve(story_.sets.size());
     for (const auto& set : story_.sets) sets.push_back(&set);
     std::ranges::stable_sort(sets, std::greater(),
                              [](const auto* set) { return set->second.size; });
+    const size_t own_lanes = story_.worlds.empty() ? kMostSetLanes : 0;
     Lane lane;
     for (size_t place = 0; place < sets.size(); ++place) {
       const auto& [name, set] = *sets[place];
       for (const auto& [version, time] : set.times)
         add(lane, time, 1, to_text(SetName{name, version}));
-      if (place < kMostSetLanes) draw(name, "", std::exchange(lane, {}), "version", kLaneHeight);
+      if (place < own_lanes) draw(name, "", std::exchange(lane, {}), "version", kLaneHeight);
     }
     if (lane.empty()) return;
-    draw(counted(sets.size() - kMostSetLanes, "other set"), "", lane, "version", kLaneHeight);
+    draw(counted(sets.size() - own_lanes, own_lanes == 0 ? "set" : "other set"), "", lane,
+         "version", kLaneHeight);
   }
 
   void draw(const std::string& name, const std::string& note, const Lane& lane, const char* style,
             int height) {
-    constexpr size_t kLongestName = 22;
     const int base = top_ += height;
-    const std::string shown =
-        name.size() > kLongestName ? name.substr(0, kLongestName) + "…" : name;
     lanes_ += fmt::format(
         R"(<line x1="{0}" x2="{1}" y1="{2}" y2="{2}"/><text x="{3}" y="{4}" text-anchor="end">{5})"
         R"(</text><text class="note" x="{3}" y="{6}" text-anchor="end">{7}</text>)",
-        kLeft, kLeft + kWidth + kMarkWidth, base, kLeft - 10, base - (note.empty() ? 5 : 36),
-        escape_html(shown), base - 20, escape_html(note));
+        kLeft, kLeft + TimeAxis::kWidth + kMarkWidth, base, kLeft - 10,
+        base - (note.empty() ? 5 : 36), lane_label(name), base - 20, escape_html(note));
     double heaviest = 0;
     for (const auto& [x, mark] : lane) heaviest = std::max(heaviest, mark.weight);
     for (const auto& [x, mark] : lane) {
@@ -116,39 +107,13 @@ class Timeline {
     }
   }
 
-  [[nodiscard]] std::string axis() const {
-    std::string ticks;
-    for (const Duration at : axis_ticks(span_)) {
-      ticks += fmt::format(R"(<line x1="{0}" x2="{0}" y1="0" y2="{1}"/>)"
-                           R"(<text class="note" x="{0}" y="{2}" text-anchor="middle">{3}</text>)",
-                           x_of(at), top_ + 4, top_ + 18, rough_duration(at));
-    }
-    return ticks;
-  }
-
   const Chronicle& story_;
-  Duration span_;
+  TimeAxis axis_;
   int top_ = 0;  // of the next lane
   std::string lanes_;
 };
 
-// The shortest round step that gives at most ten ticks.
-Duration tick_step(Duration span) {
-  using namespace std::chrono_literals;
-  for (const Duration step : std::initializer_list<Duration>{
-           1ms, 5ms, 20ms, 100ms, 500ms, 1s, 2s, 5s, 10s, 30s, 1min, 5min, 15min, 1h, 3h, 12h}) {
-    if (span / step <= 10) return step;
-  }
-  return 24h * (span / 240h + 1);
-}
-
 }  // namespace
-
-std::vector<Duration> axis_ticks(Duration span) {
-  std::vector<Duration> ticks;
-  for (Duration at{}; at <= span; at += tick_step(span)) ticks.push_back(at);
-  return ticks;
-}
 
 std::string render_timeline(const Chronicle& story) { return Timeline(story).render(); }
 

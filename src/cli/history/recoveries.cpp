@@ -6,8 +6,8 @@
 namespace pset::cli {
 
 const char* to_text(Recovery::State state) {
-  constexpr std::array kWords{"not needed",    "repaired",     "recovered",    "set deleted",
-                              "not met again", "not repaired", "ended the job"};
+  constexpr std::array kWords{"not needed",      "repaired",      "recovered",    "set deleted",
+                              "ended its world", "not met again", "not repaired", "ended the job"};
   return kWords.at(static_cast<size_t>(state));
 }
 

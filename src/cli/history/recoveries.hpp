@@ -18,6 +18,7 @@ struct Recovery {
     kRepaired,   // its sets are whole, and none of them has ever met
     kRecovered,
     kDeleted,  // one was deleted before all were whole
+    kGivenUp,  // launchers ended one of many worlds for it
     kUnmet,    // its sets are whole, but have not met again
     kBroken,   // one has a vacancy, or no member
     kFatal     // launchers ended the job for it
@@ -40,7 +41,7 @@ class Recoveries {
   void add_fault(Duration time, const std::set<std::vector<std::string>>& losses,
                  const View& before = {});
   // The fault was not recovered from after all.
-  void note_fatal(size_t fault) { recoveries_[fault].state = Recovery::State::kFatal; }
+  void note_fatal(size_t fault, Recovery::State state) { recoveries_[fault].state = state; }
   // Call it for every change, with the view after it.
   void advance(Duration time, const Change& change, const View& view);
   // By fault. If the program has `finished`, a set that never met again had no more need to.

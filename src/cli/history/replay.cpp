@@ -70,6 +70,7 @@ Event event_for(WorldEnd end) {
               .why = fmt::format("the world of {} ended: {}", to_text(end.world), end.why),
               .by = "launchers"};
   if (end.node) event.nodes.set(*end.node);
+  event.about = end.world.name;
   event.world = std::move(end);
   return event;
 }
@@ -102,6 +103,25 @@ std::string reason_for(const Move& move, const Reserves& reserves) {
 const char* explain_unasked(const Change& change, const View& before) {
   if (std::ranges::any_of(change.sets, &SetChange::is_first)) return "formed from the layout";
   return is_renewal(change, before) ? "renewed on request" : "spares filled vacant ranks";
+}
+
+// Empty if it neither starts nor ends a declared world.
+std::string explain_worlds(const Change& change) {
+  std::vector<std::string> clauses;
+  for (const WorldTerms& terms : change.worlds_started) clauses.push_back(terms.set + " started");
+  for (const auto& [world, end] : change.worlds_ended)
+    clauses.push_back(
+        fmt::format("{} ended with status {}: {}", world.name, end.status, end.reason));
+  return fmt::format("{}", fmt::join(clauses, "; "));
+}
+
+const char* asker_of_worlds(const Change& change) {
+  const auto is_own = [](const EndWorld& ended) { return ended.world.version != Version(); };
+  return std::ranges::any_of(change.worlds_ended, is_own) ? kLauncher : kOperator;
+}
+
+const WorldRecord* flushing_world(const FlushNote& note, const Directory& directory) {
+  return directory.declares_worlds() ? directory.world(note.world) : &directory.only_world();
 }
 
 std::string explain_exits(const std::vector<RankExit>& exits) {
@@ -187,11 +207,13 @@ std::optional<NodeId> Replay::coordinator() const {
 }
 
 void Replay::require_name(const std::string& name) const {
-  if (directory_.view().last_version(name) != Version()) return;
+  if (directory_.view().last_version(name) != Version() || directory_.world(name) != nullptr)
+    return;
   if (lacks_entries())
     throw Failure(PSET_SYSTEM_ERROR, "no set {:?} comes before the damage or the gap", name);
   std::vector<std::string> known;
   for (const SetPointer& set : directory_.view().sets()) known.push_back(set->id.name);
+  for (const auto& [world, record] : directory_.worlds()) known.push_back(world);
   const Failure unknown = unknown_name("set", name, known);
   if (gap().empty()) throw Failure(unknown);
   throw Failure(PSET_SYSTEM_ERROR, "{}; it has {}", gap(), unknown.what());
@@ -317,6 +339,10 @@ std::vector<Event> Replay::explain(const Change& change) const {
     events.push_back(
         {.kind = kind, .why = std::move(why), .by = std::move(by), .nodes = std::move(nodes)});
   };
+  const auto note_about = [&](const std::string& world, auto... words) {
+    note(std::move(words)...);
+    events.back().about = world;
+  };
   if (!change.attached.empty()) note(EventKind::kAttach, explain_attachments(change), kCoordinator);
   for (const Outcome& outcome : change.outcomes) {
     const auto failure =
@@ -345,32 +371,50 @@ std::vector<Event> Replay::explain(const Change& change) const {
            drain->drained ? kLauncher : kCoordinator, drain->nodes());
     }
   }
+  if (const std::optional<WorldSwapped>& swap = change.swapped) {
+    note_about(
+        swap->world, EventKind::kControl,
+        fmt::format("{} moves off node {}, since {}", swap->world, swap->node.value, swap->reason),
+        kLauncher);
+    events.back().nodes.set(swap->node);
+  }
   if (std::string why = change.note ? explain_note(*change.note) : "";
       change.note && !why.empty()) {
     const bool is_hang = std::holds_alternative<HangSeen>(change.note->what);
-    note(EventKind::kControl, std::move(why), is_hang ? kLauncher : kOperator);
+    note_about(change.note->world.name, EventKind::kControl, std::move(why),
+               is_hang ? kLauncher : kOperator);
   }
   if (change.note && is_first_progress(*change.note))
-    note(EventKind::kProgress, to_text(change.note->world) + " made its first progress",
-         "launchers");
+    note_about(change.note->world.name, EventKind::kProgress,
+               to_text(change.note->world) + " made its first progress", "launchers");
   if (!change.sets.empty()) {
     events.push_back(explain_versions(change));
   } else if (!change.departed.empty()) {
     note(EventKind::kDeparture, explain_departures(change), evictor_in(change),
          nodes_leaving(change));
   }
+  // A world can end before it has a set, and in the change that evicts some processes.
+  if (change.sets.empty() || !change.departed.empty()) {
+    for (const EndWorld& ended : change.worlds_ended)
+      note_about(ended.world.name, EventKind::kControl, explain_worlds({.worlds_ended = {ended}}),
+                 asker_of_worlds(change));
+  }
   if (const std::optional<Keep>& kept = change.kept) {
     const char* deed = worlds_.has(kept->set.name) ? "committed checkpoint" : "kept the value";
-    note(EventKind::kValue, fmt::format("{} {} {}", to_text(kept->set), deed, kept->value),
-         author_of(change));
+    note_about(kept->set.name, EventKind::kValue,
+               fmt::format("{} {} {}", to_text(kept->set), deed, kept->value), author_of(change));
   }
   if (const std::optional<MemoryCheckpoint>& checkpoint = change.in_memory) {
     const bool routine = checkpoint->fate == MemoryCheckpoint::Fate::kCommitted;
-    note(routine ? EventKind::kValue : EventKind::kWorld, keep::describe(*checkpoint), kLauncher);
+    note_about(checkpoint->world.name, routine ? EventKind::kValue : EventKind::kWorld,
+               keep::describe(*checkpoint), kLauncher);
   }
-  if (std::string why = change.flush ? flush::describe(*change.flush, directory().flush()) : "";
-      !why.empty()) {
-    note(EventKind::kControl, std::move(why), kLauncher);
+  if (const WorldRecord* world =
+          change.flush ? flushing_world(*change.flush, directory_) : nullptr) {
+    if (std::string why = flush::describe(*change.flush, world->flush); !why.empty()) {
+      if (directory_.declares_worlds()) why = fmt::format("{}: {}", world->name(), why);
+      note_about(world->name(), EventKind::kControl, std::move(why), kLauncher);
+    }
   }
   for (const Met& met : change.met) {
     note(EventKind::kMeeting, explain_meeting(met, worlds_.has(met.set.name)), "members");
@@ -393,6 +437,11 @@ Event Replay::explain_versions(const Change& change) const {
     event.why = explain_departures(change);
     event.by = evictor_in(change);
     event.nodes = nodes_leaving(change);
+  } else if (std::string why = explain_worlds(change); !why.empty()) {
+    event.why = std::move(why);
+    event.by = asker_of_worlds(change);
+  } else if (change.swapped) {
+    event.why = fmt::format("swapped node {} for spares", change.swapped->node.value);
   } else if (change.drain) {
     event.why = "the drain of " + name_nodes(change.drain->nodes()) + " changed";
   } else if (!change.outcomes.empty() && change.attached.empty()) {

@@ -49,11 +49,13 @@ struct Event {
   std::optional<NodeId> origin;   // where it was asked for
   std::optional<WorldEnd> world;  // with kWorld
   bool is_restart = false;        // with kRoster: the daemons of `nodes` have started again
+  std::string about;  // the world, or the set with a kept value, if it is about just one
 };
 
 class Replay {
  public:
   explicit Replay(const std::filesystem::path& dir) : log_(dir) {}
+  explicit Replay(JobLog log) : log_(std::move(log)) {}
   void warn_of_gap() const {
     if (!gap().empty()) progress(gap());
   }

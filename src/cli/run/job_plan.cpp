@@ -6,6 +6,7 @@
 #include "base/duration.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
+#include "cli/run/finished_worlds.hpp"
 #include "layout_file/layout_file.hpp"
 
 namespace pset::cli {
@@ -14,6 +15,12 @@ void JobPlan::add_flags(CLI::App& app) {
   app.add_option("--layout", layout_file, "The job's first sets, in TOML")
       ->type_name("FILE")
       ->check(refuse_empty);
+  app.add_option("--after", after,
+                 "An earlier run's log, whose finished worlds don't run again; may be repeated")
+      ->type_name("DIR")
+      ->allow_extra_args(false)
+      ->check(refuse_empty)
+      ->needs("--layout");
   add_duration(app, "--node-timeout", settings.node_timeout, "Silence after which a node is dead");
   add_duration(app, "--arp-wait", arp_wait, "Further silence while a node waits for ARP's retry")
       ->default_str(format_duration(kArpRetry) + ", or 0s on loopback")
@@ -50,6 +57,9 @@ admin::Init JobPlan::request() const {
   }
   if (!layout_file.empty()) {
     init.layout = must(parse_layout(must(read_text_file(layout_file)), layout_file));
+  }
+  if (init.layout.declares_worlds()) {
+    for (const std::string& dir : after) leave_out(init.layout, finished_worlds_in(dir));
   }
   return init;
 }

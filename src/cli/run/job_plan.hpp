@@ -9,7 +9,8 @@
 namespace pset::cli {
 
 struct JobPlan {
-  std::string layout_file;  // empty for a job with no sets at first
+  std::string layout_file;         // empty for a job with no sets at first
+  std::vector<std::string> after;  // the directories of earlier runs
   Settings settings;
   bool has_election_timeout = false;  // if not, that follows the node timeout
   Duration arp_wait{};

@@ -39,9 +39,11 @@ Workload ranks_for(const Venue& venue, const Layout& layout, uint32_t spares,
 Workload launchers_for(const Venue& venue, const Layout& layout, LaunchFlags flags, Duration grace,
                        const std::vector<std::string>& program) {
   const uint32_t ranks = named_ranks(layout);
+  if (flags.slots == 0 && ranks == 0 && layout.declares_worlds())
+    throw Failure(PSET_BAD_ARGUMENT, "the layout names no rank, so give --slots");
   if (flags.slots == 0) flags.slots = std::min((ranks - 1) / venue.nodes + 1, launch::kMaxSlots);
   const launch::Plan plan = flags.plan(layout, program);
-  if (std::ranges::count(plan.layout_sets, plan.set) == 0) {
+  if (!layout.declares_worlds() && std::ranges::count(plan.layout_sets, plan.set) == 0) {
     throw unknown_name("set", plan.set, plan.layout_sets);
   }
   if (uint64_t{flags.slots} * venue.nodes < ranks) {

@@ -1,0 +1,162 @@
+#include "cli/commands/planned_move.hpp"
+
+#include <map>
+#include <thread>
+
+#include "base/duration.hpp"
+#include "cli/commands/world.hpp"
+#include "cli/observer.hpp"
+#include "cli/words.hpp"
+#include "cli/world_list.hpp"
+#include "client/handles.hpp"
+
+namespace pset::cli {
+namespace {
+
+// Ranks work on from their commit until the move, and that work is lost.
+constexpr Duration kCheckpointPoll = std::chrono::milliseconds(5);
+
+// Drained nodes may be switched off at once, so one of its two copies must be elsewhere. It fits no
+// world in which a set has shrunk.
+bool outlives_in_memory(const Bitmap& drained, Observer& observer, const std::string& world) {
+  if (drained.count() != 1) return false;
+  const ViewHandle view = observer.latest();
+  const auto goes = [&](uint32_t member) {
+    return member != PSET_VACANT && drained.test(NodeId(observer.describe(member).node));
+  };
+  const auto shrinks = [&](const std::string& name) {
+    const SetHandle set = set_in(*view, name);
+    return set->set->repair == PSET_REPAIR_SHRINK && std::ranges::any_of(members_of(*set), goes);
+  };
+  return std::ranges::none_of(names_in(*view), shrinks) &&
+         !std::ranges::all_of(members_of(*set_in(*view, world)), goes);
+}
+
+std::optional<int64_t> number_of(const std::optional<MemoryCheckpoint>& memory) {
+  if (!memory || memory->fate != MemoryCheckpoint::Fate::kCommitted) return std::nullopt;
+  return memory->id.number;
+}
+
+// Waits for the commits of one world.
+class CommitWatch {
+ public:
+  CommitWatch(const WorldRecord& first, Index applied) : since_(applied), seen_(first.in_memory) {}
+
+  // A commit that has come since the watch began, and that suits the move.
+  std::optional<AfterCommit> look(const WorldRecord& world, const Bitmap& drained,
+                                  Observer& observer) {
+    // A writer in the background may commit a step on disk that the memory has long passed.
+    if (world.on_disk && world.on_disk->index > since_) {
+      if (world.on_disk->value >= number_of(seen_)) return AfterCommit{world.state.set};
+      if (!std::exchange(is_disk_behind_, true))
+        progress(
+            "the checkpoint on disk is behind the one in memory, so this move waits for another");
+    }
+    const std::optional<MemoryCheckpoint> last = std::exchange(seen_, world.in_memory);
+    if (!seen_ || !number_of(seen_) || !seen_->follows(last)) return std::nullopt;
+    // A commit with a `why` fits no next world.
+    if (seen_->why.empty() && outlives_in_memory(drained, observer, world.name()))
+      return AfterCommit{seen_->world, true};
+    if (!std::exchange(needs_disk_, true))
+      progress("this move could lose a checkpoint in memory, so it waits for one on disk");
+    return std::nullopt;
+  }
+
+  // A fault may take the attempt that was warned, and then its successor is.
+  void warn(const Daemon& daemon, const WorldState& world, int warning) {
+    if (warning == 0 || !world.current || world.set == warned_) return;
+    const Result<admin::Status> sent = call_patiently(
+        daemon.dir, admin::Submit{WorldNote{world.set, SignalAsked{warning, world.set.name}}});
+    if (!sent && sent.error().status != PSET_SUPERSEDED) throw Failure(sent.error());
+    warned_ = world.set;
+  }
+
+  [[nodiscard]] std::string what_is_missing() const {
+    return fmt::format("no {}checkpoint was committed{}", is_disk_behind_ ? "current " : "",
+                       needs_disk_ ? " on disk" : "");
+  }
+
+ private:
+  Index since_;
+  std::optional<MemoryCheckpoint> seen_;
+  SetName warned_;
+  bool is_disk_behind_ = false;
+  bool needs_disk_ = false;
+};
+
+std::vector<std::string> worlds_on(const Bitmap& nodes, const Daemon& daemon, Observer& observer) {
+  const ViewHandle view = observer.latest();
+  const auto is_there = [&](uint32_t member) {
+    return member != PSET_VACANT && nodes.test(NodeId(observer.describe(member).node));
+  };
+  std::vector<std::string> names;
+  for (const WorldRecord& world : latest_worlds(daemon).worlds) {
+    if (!world.end && pset_view_version(view.get(), world.name().c_str()) != 0 &&
+        std::ranges::any_of(members_of(*set_in(*view, world.name())), is_there)) {
+      names.push_back(world.name());
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+void PlannedMove::add_flags(CLI::App& app, bool names_world) {
+  CLI::Option* after = app.add_flag("--after-checkpoint", asked_,
+                                    "Wait until the MPI world commits its next checkpoint");
+  app.add_option("--signal", signal_, "Ask its ranks for one with this signal, such as USR1")
+      ->needs(after);
+  add_duration(app, "--timeout", timeout_, "Change nothing if none comes in this long")
+      ->needs(after);
+  if (names_world) add_world_flag(app, world_, "Which world, if the job has several")->needs(after);
+}
+
+void PlannedMove::make(const std::filesystem::path& dir, const Bitmap& drained,
+                       const std::function<bool(const AfterCommit&)>& move) const {
+  const Time deadline = current_time() + timeout_;
+  const int warning = signal_ ? parse_warning(*signal_) : 0;
+  const Daemon daemon = find_job(dir);
+  require_running(daemon.status);
+  const bool is_by_node = daemon.status.declares_worlds && !drained.empty();
+  std::vector<std::string> names;
+  if (!is_by_node) names = {choose_world(daemon, world_).name()};
+  Observer observer(daemon);
+  if (is_by_node) names = worlds_on(drained, daemon, observer);
+
+  std::map<std::string, std::optional<CommitWatch>> watches;
+  for (const std::string& name : names) watches[name];
+  const auto is_done = [&](const std::string& name, std::optional<CommitWatch>& watch) {
+    if (!watch) std::ignore = observer.latest();  // or an old commit could pass for the next
+    const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{.world = name}));
+    require_running(status);
+    const WorldRecord& world = world_in(status, name);
+    if (world.end && is_by_node) return true;
+    if (world.end) throw Failure(PSET_CONFLICT, "{}", explain_end(world));
+    if (!watch) watch.emplace(world, status.applied);
+    if (const std::optional<AfterCommit> commit = watch->look(world, drained, observer)) {
+      watch.reset();
+      return move(*commit);
+    }
+    watch->warn(daemon, world.state, warning);
+    return false;
+  };
+  while (true) {
+    for (auto one = watches.begin(); one != watches.end();)
+      one = is_done(one->first, one->second) ? watches.erase(one) : std::next(one);
+    if (watches.empty()) return;
+    if (current_time() >= deadline) break;
+    std::this_thread::sleep_for(kCheckpointPoll);
+  }
+  const std::optional<CommitWatch>& first = watches.begin()->second;
+  const std::string missing = first ? first->what_is_missing() : "no checkpoint was committed";
+  if (!is_by_node)
+    throw Failure(PSET_TIMED_OUT, "{} within {}; nothing changed", missing,
+                  format_duration(timeout_));
+  const size_t gone = names.size() - watches.size();
+  std::erase_if(names, [&](const std::string& name) { return !watches.contains(name); });
+  throw Failure(PSET_TIMED_OUT, "{} by {} within {}; {}", missing, list_some(names),
+                format_duration(timeout_),
+                gone == 0 ? "nothing changed" : counted(gone, "other world") + " left those nodes");
+}
+
+}  // namespace pset::cli
