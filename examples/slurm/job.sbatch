@@ -370,6 +370,7 @@ export SLURM_OOM_KILL_STEP=0 # or a site's OOMKillStep would let one rank's lack
 
 export restarts=${SLURM_RESTART_COUNT:-0} home=$SLURMD_NODENAME job=$SLURM_JOB_ID
 [[ ! ${SLURM_ARRAY_JOB_ID-} ]] || job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID # not the whole array
+after=()
 for ((earlier = 0; earlier < restarts; earlier++)); do
   folder=pset-$SLURM_JOB_ID.$earlier
   if cat "$folder/succeeded" 2>/dev/null; then exit 0; fi
@@ -379,6 +380,7 @@ for ((earlier = 0; earlier < restarts; earlier++)); do
     exit "$status"
   fi
   [[ ! -e $folder/jobs ]] || cancel_added_jobs "$folder/jobs"
+  [[ ! -e $folder/log ]] || after+=(--after "$folder") # its finished worlds don't run again
 done
 run=$SLURM_JOB_ID.$restarts
 export PSET_JOB PSET_DIR shared=$PWD/pset-$run first=$PWD/pset-$run keepers errors=errors
@@ -451,7 +453,7 @@ finish() {
 
 # One bad node fails the start of a whole step, in spite of --no-kill. Only bad input would recur.
 if [[ ! -d $1 ]]; then
-  pset init --layout "$1" >"$shared/begun" || status=$(($? == 2 ? 2 : 75)) finish
+  pset init --layout "$1" "${after[@]}" >"$shared/begun" || status=$(($? == 2 ? 2 : 75)) finish
   cat "$shared/begun"
 fi
 if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi

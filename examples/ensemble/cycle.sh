@@ -1,0 +1,36 @@
+#!/bin/sh
+# Cycles of an ensemble: each runs four forecasts from the last analysis, and takes their mean.
+# docs/ensembles.md says how to run it. It runs in run/driver, beside the other worlds' folders.
+#
+# The script is itself a world, so a fault or a requeue runs it again from the top. That is safe,
+# since it starts only the worlds that the job does not know yet.
+set -eu
+
+run=$(dirname "$PWD")
+analysis=
+for cycle in 1 2 3; do
+  for copy in 0 1 2 3; do
+    name=forecast$cycle.$copy
+    pset worlds "$name" >/dev/null 2>&1 ||
+      pset start "$name" --ranks 2 --parameter "$analysis" --wait 1h >/dev/null
+  done
+
+  set --
+  for copy in 0 1 2 3; do
+    name=forecast$cycle.$copy
+    pset wait --world "$name" --patience 10m >/dev/null && status=0 || status=$?
+    case $status in
+      0) set -- "$@" "$run/$name/forecast" ;;
+      125) exit 1 ;; # pset could not tell
+      *) echo "cycle $cycle goes on without $name" ;;
+    esac
+  done
+  [ $# -gt 0 ]
+
+  analysis=$PWD/analysis$cycle
+  awk -v count=$# '{ sum[FNR] += $1 }
+    END { for (cell = 1; cell in sum; cell++) printf "%.17g\n", sum[cell] / count }' \
+    "$@" >"draft.$PSET_STAMP"
+  mv "draft.$PSET_STAMP" "$analysis"
+  echo "cycle $cycle: the mean of $# forecasts begins with $(head -n 1 "$analysis")"
+done
