@@ -453,7 +453,9 @@ finish() {
 
 # One bad node fails the start of a whole step, in spite of --no-kill. Only bad input would recur.
 if [[ ! -d $1 ]]; then
-  pset init --layout "$1" "${after[@]}" >"$shared/begun" || status=$(($? == 2 ? 2 : 75)) finish
+  ends_at=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs "$job" --format %e | grep -m 1 -xE '[0-9]+') || true
+  pset init --layout "$1" "${after[@]}" ${ends_at:+--ends-at "$ends_at"} >"$shared/begun" ||
+    status=$(($? == 2 ? 2 : 75)) finish
   cat "$shared/begun"
 fi
 if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi

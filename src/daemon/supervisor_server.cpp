@@ -41,6 +41,13 @@ std::vector<supervision::WorldNews> news_of_worlds(const Node& node, const Repor
   return news;
 }
 
+// An ended world has no members, but any launcher may hold its last checkpoint.
+bool owes_last_flush(const Directory& directory) {
+  return std::ranges::any_of(directory.worlds(), [](const auto& world) {
+    return world.second.end && !world.second.flush.is_settled(Occasion::kEnd);
+  });
+}
+
 }  // namespace
 
 void SupervisorServer::listen(Descriptor listener) {
@@ -83,6 +90,7 @@ bool SupervisorServer::step(Time now, const Effects& effects) {
   if (!connections_.empty()) notify(now, self && is_logged(summary, *self), news);
   if (summary.stake == Stake::kNone && has_unreported_member()) summary.stake = Stake::kRanks;
   if (has_unreported_leave()) summary.stake = Stake::kResults;
+  if (summary.stake != Stake::kRanks) summary.only_flushes = false;
   return self && !is_logged(summary, *self) && !node_.directory().concluded() &&
          submit(now, std::move(summary));
 }
@@ -124,7 +132,7 @@ bool SupervisorServer::receive(Connection& connection) {
     }
     has_heard_ = true;
     if (!connection.report) missing_.note_arrival(connection.charge.supervisor, report->memo);
-    connection.charge.stake = report->stake;
+    connection.charge.stake = report->only_flushes ? Stake::kNone : report->stake;
     if (!loss_) loss_ = report->loss;
     programs_.recall(connection.id, report->ranks);
     connection.left = count_left(*report);
@@ -167,8 +175,15 @@ Supervision SupervisorServer::sum_up(Time now, NodeId self) const {
     const Report& report = *connection.report;
     Stake stake = report.stake;
     // A launcher that was replaced while it was frozen would hold up the status for ever.
-    if (stake == Stake::kMembers)
-      stake = directory.ended() && !has_members_on(directory, self) ? Stake::kNone : Stake::kRanks;
+    if (stake == Stake::kMembers) {
+      const bool is_idle =
+          directory.ended() && !has_members_on(directory, self) && !owes_last_flush(directory);
+      stake = is_idle ? Stake::kNone : Stake::kRanks;
+    }
+    if (stake != Stake::kNone) {
+      summary.only_flushes =
+          report.only_flushes && (summary.only_flushes || summary.stake == Stake::kNone);
+    }
     summary.stake = std::max(summary.stake, stake);
     if (report.exit && !connection.exit_is_logged) summary.exits.push_back(*report.exit);
     for (const Run& run : report.finished) summary.finished.push_back(run);
@@ -177,6 +192,7 @@ Supervision SupervisorServer::sum_up(Time now, NodeId self) const {
   if (owns_stake_ || logged <= summary.stake) return summary;
   if (awaits_returns(now)) {
     summary.stake = logged;
+    summary.only_flushes = directory.job_status().flushing().test(self);
   } else if (!has_heard_) {
     summary.died = true;
   }
@@ -206,9 +222,11 @@ bool SupervisorServer::awaits_returns(Time now) const {
 void SupervisorServer::add_missing(Time now, NodeId self, Supervision& summary) {
   using Harm = MissingSupervisors::Harm;
   const JobStatus& status = node_.directory().job_status();
-  if (!has_submitted_) missing_.inherit(status.stake_of(self));
+  if (!has_submitted_)
+    missing_.inherit(status.flushing().test(self) ? Stake::kNone : status.stake_of(self));
   const Harm harm = missing_.harm(node_.directory(), self);
   if (harm == Harm::kNone || status.loss() || loss_) return;
+  summary.only_flushes = false;
   if (harm == Harm::kLoss && !awaits_returns(now)) {
     summary.loss = loss_ = loss_of_supervisor();
   } else {
@@ -220,7 +238,8 @@ void SupervisorServer::add_missing(Time now, NodeId self, Supervision& summary) 
 bool SupervisorServer::is_logged(const Supervision& summary, NodeId self) const {
   const JobStatus& status = node_.directory().job_status();
   return summary.stake == status.stake_of(self) && !status.outdated().test(self) && !summary.died &&
-         !summary.loss && summary.exits.empty();
+         !summary.loss && summary.exits.empty() &&
+         summary.only_flushes == status.flushing().test(self);
 }
 
 bool SupervisorServer::submit(Time now, Supervision summary) {

@@ -4,6 +4,7 @@
 
 #include "directory/directory.hpp"
 #include "directory/family.hpp"
+#include "directory/world_outcome.hpp"
 
 namespace pset {
 namespace {
@@ -145,8 +146,10 @@ Result<> Directory::apply_worlds(Index index, Duration time, const Change& chang
   if (const auto& kept = change.in_memory)
     with_world(kept->world.name, [&](WorldRecord& world) { apply_in_memory(world, *kept); });
   if (const auto& note = change.flush) {
-    with_world(note->world,
-               [&](WorldRecord& world) { world.flush.apply(*note, world.state.set.version); });
+    with_world(note->world, [&](WorldRecord& world) {
+      world.flush.apply(*note, world.state.set.version);
+      if (const std::optional<End> outcome = outcome_of(world, false)) world.end = outcome;
+    });
   }
   for (const EndWorld& ended : change.worlds_ended) {
     if (Result<> done = worlds_.end(index, time, ended); !done) return done;

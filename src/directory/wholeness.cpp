@@ -134,6 +134,7 @@ bool has_members_on(const Directory& directory, NodeId node) {
 }
 
 bool may_hold_results(const Directory& directory, NodeId node) {
+  if (directory.job_status().flushing().test(node)) return false;
   return directory.job_status().stake_of(node) == Stake::kResults ||
          (directory.ended() && has_members_on(directory, node));
 }

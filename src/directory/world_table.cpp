@@ -3,6 +3,7 @@
 #include "directory/id_set.hpp"
 #include "directory/layout_worlds.hpp"
 #include "directory/needs.hpp"
+#include "directory/world_outcome.hpp"
 
 namespace pset {
 namespace {
@@ -81,11 +82,13 @@ Result<> WorldTable::end(Index index, Duration time, const EndWorld& ended) {
   world->input.reset();
   world->suspects = {};
   world->end = ended.end;
+  const End end = outcome_of(*world, false).value_or(ended.end);
+  world->end = end;
   world->ended_at = time;
   names_.erase(numbers_.extract(name).mapped());
   --unended_;
   if (!world->terms.service) --awaited_;
-  if (ended.end.status != 0 && first_failed_.empty()) first_failed_ = name;
+  if (end.status != 0 && first_failed_.empty()) first_failed_ = name;
   return {};
 }
 

@@ -15,8 +15,9 @@ struct Facts {
   std::string job;
   Version world;  // the last that has met
   bool does_world_run = false;
-  bool has_job_ended = false;
+  bool has_job_ended = false;  // or this world has, for good
   FlushState log;
+  std::optional<Duration> time_left;  // of the allocation, if that is known; negative after its end
 };
 
 struct Submit {
@@ -32,7 +33,7 @@ struct Say {
 struct GiveWay {  // to a spare: Resumer::must_stay() if there is none
   std::string why;
 };
-struct EndJob {
+struct EndJob {  // among many worlds it ends only this one
   End end;
 };
 struct StartRanks {

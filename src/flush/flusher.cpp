@@ -44,7 +44,9 @@ std::vector<Effect> Flusher::step(const Facts& facts, const Holding& holding,
     submit(facts, FlushBegun{*occasion, word_});
   if (const std::optional<OpenFlush>& open = facts.log.open) {
     Share& share =
-        share_ ? *share_ : share_.emplace(Share{facts.log.serial, open->folder, open->name});
+        share_ ? *share_
+               : share_.emplace(Share{facts.log.serial, open->folder, open->name, facts.now});
+    slowest_ = std::max(slowest_, facts.now - share.began_at);
     share.is_routine = open->occasion == Occasion::kRoutine;
     const ShareClaim* claim = open->claim_of(facts.self);
     claim ? serve_claim(facts, *open, *claim, share) : make_claim(facts, *open, holding, share);
@@ -118,9 +120,15 @@ std::optional<Occasion> Flusher::due(const Facts& facts, std::optional<Occasion>
     // The first commit shows a bad folder early. A fresh commit is worth more than an old one.
     is_due = log.flushed == CheckpointId() || (log.trial && log.trial->is_passed) ||
              committed_at_ - flushed_at_ >= options_.every ||
-             facts.now - committed_at_ >= options_.every;
+             facts.now - committed_at_ >= options_.every || is_near_the_end(facts);
   }
   return is_due ? std::optional(Occasion::kRoutine) : std::nullopt;
+}
+
+// A job that outlives the end by as much again has been given more time.
+bool Flusher::is_near_the_end(const Facts& facts) const {
+  return facts.time_left && std::chrono::abs(*facts.time_left) <=
+                                std::max(kLastFlushes * slowest_, kShortestLastStretch);
 }
 
 void Flusher::make_claim(const Facts& facts, const OpenFlush& open, const Holding& holding,

@@ -26,6 +26,10 @@ class Flusher {
   // A job that can't start a world for so long may be about to be requeued.
   static constexpr Duration kLongStandstill = std::chrono::seconds(30);
   static constexpr Duration kLongestRetryPause = std::chrono::minutes(1);
+  // Each commit is flushed from so many of the slowest flushes before the allocation's end, and for
+  // at least so long.
+  static constexpr int kLastFlushes = 3;
+  static constexpr Duration kShortestLastStretch = std::chrono::minutes(1);
   // A claim lapses after so many intervals without a renewal.
   static constexpr int kMissedRenewals = 5;
 
@@ -50,6 +54,7 @@ class Flusher {
     uint64_t serial = 0;
     std::string folder;
     IndexName name;
+    Duration began_at{};
     RankRanges failed;
     std::vector<std::string> files;
     bool has_committed = false;
@@ -62,6 +67,7 @@ class Flusher {
   void follow(const Facts& facts);
   void clear_up(const Facts& facts, const Share& share);
   [[nodiscard]] std::optional<Occasion> due(const Facts& facts, std::optional<Occasion> need) const;
+  [[nodiscard]] bool is_near_the_end(const Facts& facts) const;
   void make_claim(const Facts& facts, const OpenFlush& open, const Holding& holding, Share& share);
   void serve_claim(const Facts& facts, const OpenFlush& open, const ShareClaim& claim,
                    Share& share);
@@ -84,6 +90,7 @@ class Flusher {
   uint64_t serial_ = 0;
   uint64_t told_failure_ = 0;  // its serial
   Duration flushed_at_{};      // when a flush or a resume was last under way
+  Duration slowest_{};         // of the flushes that this node has seen
   CheckpointId commit_;        // the last unflushed one
   Duration committed_at_{};
   Duration world_seen_at_{};  // running

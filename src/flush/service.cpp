@@ -4,11 +4,12 @@
 #include <sys/eventfd.h>
 
 #include <array>
+#include <ctime>
 #include <random>
 
 #include "base/overloaded.hpp"
 #include "keep/folder.hpp"
-#include "keep/settings.hpp"
+#include "keep/log_calls.hpp"
 #include "local/keep_folders.hpp"
 #include "wire/stream.hpp"
 
@@ -24,6 +25,11 @@ constexpr milliseconds kPatienceInterval{100};
 constexpr Duration kLongestTick = milliseconds(500);
 
 std::string random_word() { return fmt::format("{:08x}", std::random_device()()); }
+
+std::optional<Duration> time_left_until(int64_t ends_at) {
+  if (ends_at == 0) return std::nullopt;
+  return std::chrono::seconds(ends_at - std::time(nullptr));
+}
 
 bool commits_here(const Facts& facts) {
   const std::optional<OpenFlush>& open = facts.log.open;
@@ -49,7 +55,9 @@ void Service::hold(const keep::Part& part) {
 Result<std::optional<int64_t>> Service::restore(const Restart& restart, const Patience& patience) {
   Start start{restart.world, restart.size, {}, restart.is_last_chance};
   for (const auto& [rank, role] : restart.roles) start.ranks.push_back(rank);
-  const auto own = std::make_shared<Resuming>(Resuming{restart, {settings_.options, start}});
+  Options options = settings_.options;
+  options.terms.max_rejections = restart.max_rejections;
+  const auto own = std::make_shared<Resuming>(Resuming{restart, {options, start}});
   std::unique_lock lock(mutex_);
   // The thread of a world that is over may come late.
   if (restart.world >= own_world_) resuming_ = own;
@@ -91,6 +99,11 @@ bool Service::is_awaited() {
   return is_awaited_;
 }
 
+bool Service::is_at_work() const {
+  const std::lock_guard lock(mutex_);
+  return flusher_.is_at_work() || !parts_.held().empty();
+}
+
 std::vector<std::string> Service::take_lines() {
   threads_.reap();
   const std::lock_guard lock(mutex_);
@@ -115,7 +128,7 @@ void Service::run() {
   Time looked = current_time();
   do {
     std::unique_lock lock(mutex_);
-    const admin::GetStatus question{.tar_files = commits_here(facts_)};
+    const admin::GetStatus question{.tar_files = commits_here(facts_), .world = store_.world()};
     const bool was_leaving = is_leaving_;
     lock.unlock();
     const std::vector<keep::Part> held = parts_.held();
@@ -196,8 +209,10 @@ void Service::step(const admin::Status& status, Duration elapsed) {
             .job = fmt::format("{:016x}", status.job.value),
             .world = world_.version,
             .does_world_run = status.world.current,
-            .has_job_ended = status.ending || status.ended,
-            .log = status.flush};
+            .has_job_ended = keep::is_over(status),
+            .log = status.flush,
+            .time_left = time_left_until(status.settings.ends_at)};
+  has_world_ended_ = keep::has_world_ended(status);
   const Holding held = holding();
   for (Effect& effect : flusher_.step(facts_, held, need(held))) carry_out(effect, flushing_);
   if (served_) {
@@ -218,7 +233,7 @@ Holding Service::holding() const {
 
 // A launcher that leaves is not needed once a world has gone on without it.
 std::optional<Occasion> Service::need(const Holding& held) const {
-  if (is_leaving_ && facts_.has_job_ended) return Occasion::kEnd;
+  if (has_world_ended_ || (is_leaving_ && facts_.has_job_ended)) return Occasion::kEnd;
   const bool has_copies = !held.own.empty() || !held.guests.empty();
   const bool is_replaced = facts_.does_world_run && facts_.world > own_world_;
   if ((is_leaving_ && has_copies && !is_replaced) || (served_ && served_->resumer.needs_flush()))
@@ -237,14 +252,19 @@ void Service::carry_out(Effect& effect, Work& work) {
       return flusher_.finished(tl::unexpected(filled.error()));
     work.process.emplace(settings_.helper, Order{settings_.options.folder, std::move(asked.task)});
   };
-  std::visit(Overloaded{stop, start, [&](Submit& submit) { submits_.push_back({submit.note}); },
+  std::visit(Overloaded{stop, start,
+                        [&](Submit& submit) {
+                          submit.note.world = store_.world();
+                          submits_.push_back({submit.note});
+                        },
                         [&](Say& say) { lines_.push_back(say.text); },
                         [&](GiveWay& how) {
                           submits_.push_back({Swap{world_, how.why}});
                         },
                         [&](EndJob& job) {
                           job.end.by_program = true;  // so it cuts no other node's flush short
-                          submits_.push_back({job.end});
+                          if (store_.world().empty()) return submits_.push_back({job.end});
+                          submits_.push_back({EndWorld{world_, job.end}});
                         },
                         [&](StartRanks ranks) { served_->start = ranks; }},
              effect);

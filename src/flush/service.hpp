@@ -1,4 +1,4 @@
-// A launcher's checkpoints on disk. A thread of its own shows the log to the Flusher and the
+// One world's checkpoints on disk. A thread of its own shows the log to the Flusher and the
 // Resumer, and carries out their effects, so nothing here holds up the launcher or a rank's seal.
 #pragma once
 
@@ -22,16 +22,11 @@ class Service : public keep::DiskTier {
   [[nodiscard]] Result<std::optional<int64_t>> restore(const Restart& restart,
                                                        const Patience& patience) override;
   [[nodiscard]] Result<int64_t> await_flush(CheckpointId id, const Patience& patience) override;
-
-  // A world begins, with these ranks on this node.
-  void begin(Version world, const std::map<uint32_t, keep::Role>& ranks);
-  // For a launcher that is about to exit, and whose ranks' seals are settled: true while it must
-  // stay for a flush. The first call asks for that flush.
-  [[nodiscard]] bool is_awaited();
-  // For the user.
-  [[nodiscard]] std::vector<std::string> take_lines();
-  // The first number that was given up, if that world follows a rejection.
-  [[nodiscard]] std::optional<int64_t> rejected_before(Version world) const;
+  void begin(Version world, const std::map<uint32_t, keep::Role>& ranks) override;
+  [[nodiscard]] bool is_awaited() override;
+  [[nodiscard]] bool is_at_work() const override;
+  [[nodiscard]] std::vector<std::string> take_lines() override;
+  [[nodiscard]] std::optional<int64_t> rejected_before(Version world) const override;
 
  private:
   // A machine's task.
@@ -77,6 +72,7 @@ class Service : public keep::DiskTier {
   Flusher flusher_;
   std::shared_ptr<Resuming> resuming_;
   std::shared_ptr<Resuming> served_;  // the one whose task `reading_` has
+  bool has_world_ended_ = false;      // by itself, while the job may go on
   bool is_leaving_ = false;
   std::optional<Duration> leaving_since_;
   bool is_awaited_ = true;

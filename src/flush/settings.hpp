@@ -9,7 +9,7 @@ namespace pset::flush {
 
 // What --flush and its companions say.
 struct Options {
-  std::string folder;  // DIR/WORLD, absolute
+  std::string folder;  // absolute: DIR in a launcher's Plan, and DIR/WORLD in a world's Service
   Duration every = std::chrono::hours(1);
   Duration limit = std::chrono::minutes(10);  // for a task that makes no progress
   FlushTerms terms;

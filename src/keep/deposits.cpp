@@ -1,5 +1,6 @@
 #include "keep/deposits.hpp"
 
+#include "keep/disk_tier.hpp"
 #include "keep/folder.hpp"
 #include "keep/room.hpp"
 
@@ -21,7 +22,7 @@ Result<std::optional<Checksum>> deposit(const Identity& self, Address peer, cons
   const std::optional<Checksum> known = store.find(offered.part).checksum;
   // Only the world that has just sealed a part can vouch for one that has no checksum.
   if (!known && !offered.is_running) return fail(PSET_NOT_FOUND, "there is no sound copy");
-  return call(self, peer, offered, stop).and_then([&](Link link) {
+  return call(self, peer, {store.world(), offered}, stop).and_then([&](Link link) {
     return link.receive_as<Demand>().and_then(
         [&](Demand demand) -> Result<std::optional<Checksum>> {
           if (demand.held) return std::nullopt;
@@ -34,6 +35,17 @@ Result<std::optional<Checksum>> deposit(const Identity& self, Address peer, cons
 void Deposits::set_world(std::optional<Version> world) {
   const std::lock_guard lock(mutex_);
   world_ = world;
+}
+
+bool Deposits::has_world() {
+  const std::lock_guard lock(mutex_);
+  return world_.has_value();
+}
+
+void Deposits::drop_before(CheckpointId committed) {
+  for (const auto& [part, checksum] : store_.holdings()) {
+    if (part.id < committed && !discard(part, {})) return;
+  }
 }
 
 // A world lists the store once, at its start, and would never find a part that came later. Nor
@@ -49,11 +61,12 @@ void Deposits::serve(Link& link, const Deposit& offered) {
   const bool wanted = !held && is_open_to(offered) && make_room_for(offered);
   if (!link.send(encode(Demand{held, wanted})) || !wanted) return;
   const fs::path draft = store_.new_draft();
-  const Result<> taken =
-      receive_folder(link, draft, {part, store_.streams()}).and_then([&](Taken files) {
-        return install(draft, offered,
-                       {files.checksum, offered.roles, {link.peer()}, files.footprint});
-      });
+  Intake intake{part, store_.streams(), {}, store_.world()};
+  // Other worlds' ranks may run here. The only copies of some files come before their next ones.
+  if (offered.is_running) intake.spares_ranks = settings_.spares_ranks;
+  const Result<> taken = receive_folder(link, draft, intake).and_then([&](Taken files) {
+    return install(draft, offered, {files.checksum, offered.roles, {link.peer()}, files.footprint});
+  });
   remove_folder(draft);
   std::ignore = link.send(encode(Receipt{taken ? "" : taken.error().message}));
 }
@@ -62,15 +75,16 @@ void Deposits::serve(Link& link, const Deposit& offered) {
 bool Deposits::make_room_for(const Deposit& offered) {
   const CheckpointId id = offered.part.id;
   store_.note_committed(offered.committed);
-  uint64_t bytes = limit_bytes_;
+  const uint64_t limit = std::max(offered.limit_bytes, settings_.limit_bytes);
+  uint64_t bytes = limit + settings_.deposited_beside(store_.world());
   for (const auto& [part, checksum] : store_.holdings()) {
     const bool is_dropped = offered.is_running && part.rank == offered.part.rank && part.id < id &&
                             part.id != offered.committed;
     if ((part.id < offered.committed || is_dropped) && !discard(part, offered)) return false;
     if (part.id == id) bytes += store_.find(part).footprint;
   }
-  return id >= store_.committed() && bytes <= std::max(kPartsPerSlot * slots_ * limit_bytes_,
-                                                       room_in(store_.root()) / kShareOfRoom);
+  return id >= store_.committed() &&
+         bytes <= std::max(kPartsPerSlot * slots_ * limit, room_in(store_.root()) / kShareOfRoom);
 }
 
 // False if a world has the store.
@@ -79,6 +93,7 @@ bool Deposits::discard(const Part& part, const Deposit& offered) {
   {
     const std::lock_guard lock(mutex_);
     if (!is_open_to(offered)) return false;
+    if (settings_.disk) settings_.disk->hold(part);
     store_.forget(part);
     std::ignore = ::rename(store_.path_of(part).c_str(), draft.c_str());
   }

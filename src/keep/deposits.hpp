@@ -1,7 +1,8 @@
-// Parts that a launcher keeps while it is in no world. They come from one that is leaving, while
-// there is no world to fetch them, or from a world that has no second node.
+// Parts that a launcher keeps of a world that does not run on its node. They come from one that is
+// leaving, while there is no attempt to fetch them, or from a world that has no second node.
 #pragma once
 
+#include "keep/settings.hpp"
 #include "keep/store.hpp"
 #include "keep/transfer.hpp"
 
@@ -16,13 +17,15 @@ namespace pset::keep {
 // The side that stays. Any thread may call any method.
 class Deposits {
  public:
-  // `limit_bytes` is for one part.
-  Deposits(Store& store, uint32_t slots, uint64_t limit_bytes)
-      : store_(store), slots_(slots), limit_bytes_(limit_bytes) {}
+  Deposits(const Settings& settings, Store& store, uint32_t slots)
+      : settings_(settings), store_(store), slots_(slots) {}
 
   // The one that has the store, if any.
   void set_world(std::optional<Version> world);
+  [[nodiscard]] bool has_world();
   void serve(Link& link, const Deposit& offered);
+  // The log has that commit, so earlier parts can go, unless a world has the store.
+  void drop_before(CheckpointId committed);
 
  private:
   [[nodiscard]] bool is_open_to(const Deposit& offered);
@@ -31,9 +34,9 @@ class Deposits {
   [[nodiscard]] Result<> install(const std::filesystem::path& draft, const Deposit& offered,
                                  Store::Entry entry);
 
+  const Settings& settings_;
   Store& store_;
   const uint32_t slots_;
-  const uint64_t limit_bytes_;
   std::recursive_mutex mutex_;  // for the next, and the changes of the store that it allows
   std::optional<Version> world_;
 };

@@ -17,6 +17,7 @@ class DiskTier {
     std::map<uint32_t, Role> roles;  // by rank
     std::filesystem::path homes;
     bool is_last_chance = false;  // one more crash would end the job
+    uint32_t max_rejections = 0;  // as in FlushTerms
   };
   // A wait asks this about ten times a second, and fails with its error.
   using Patience = std::function<Result<>()>;
@@ -26,6 +27,8 @@ class DiskTier {
   DiskTier& operator=(const DiskTier&) = delete;
   virtual ~DiskTier() = default;
 
+  // An attempt begins, with these ranks on this node.
+  virtual void begin(Version world, const std::map<uint32_t, Role>& ranks) = 0;
   // The store is about to drop the part. If a flush may need it, its folder is taken away.
   virtual void hold(const Part& part) = 0;
   // Fills each home's `last`, waits for the whole world, and gives the checkpoint's number.
@@ -33,6 +36,16 @@ class DiskTier {
                                                                const Patience& patience) = 0;
   // Has that commit or a later one flushed, and gives its number.
   [[nodiscard]] virtual Result<int64_t> await_flush(CheckpointId id, const Patience& patience) = 0;
+
+  // For a launcher that is about to exit, and whose ranks' seals are settled: true while it must
+  // stay for a flush. The first call asks for that flush.
+  [[nodiscard]] virtual bool is_awaited() = 0;
+  // Whether it has work in the folder, or files that a flush may need.
+  [[nodiscard]] virtual bool is_at_work() const = 0;
+  // For the user.
+  [[nodiscard]] virtual std::vector<std::string> take_lines() = 0;
+  // The first number that was given up, if that attempt follows a rejection.
+  [[nodiscard]] virtual std::optional<int64_t> rejected_before(Version world) const = 0;
 };
 
 }  // namespace pset::keep

@@ -1,7 +1,7 @@
 #include "keep/handover.hpp"
 
 #include "keep/deposits.hpp"
-#include "local/admin.hpp"
+#include "keep/log_calls.hpp"
 
 namespace pset::keep {
 namespace {
@@ -20,14 +20,14 @@ void Handover::note_roster(Time now, bool at_once) {
   if (now < roster_due_ || !threads_.reap()) return;
   roster_due_ = now + kRosterInterval;
   threads_.spawn([this] {
-    auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
+    auto status = read_log(settings_, {.roster = true});
     const std::lock_guard lock(mutex_);
     if (status) status_ = *std::move(status);
   });
 }
 
 bool Handover::is_awaited(Version left) {
-  const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
+  const auto status = read_log(settings_, {.roster = true});
   threads_.reap();
   const std::lock_guard lock(mutex_);
   if (status) status_ = *status;
@@ -40,7 +40,7 @@ bool Handover::is_awaited(Version left) {
            (in_touch || !gone_.contains(*seat.keeper));
   };
   if (status_->in_memory) store_.note_committed(status_->in_memory->id);
-  if (status_->ended || status_->ending || threads_.stop_descriptor() < 0) return false;
+  if (is_over(*status_) || threads_.stop_descriptor() < 0) return false;
   // An old roster may lack a spare, which finds us through the log for as long as daemons run.
   if (std::ranges::none_of(roster, stays) && (in_touch || have_daemons_gone(*status_)))
     return false;
@@ -128,7 +128,9 @@ void Handover::deposit_with_one_of(const std::vector<Address>& stayers, size_t f
                                    const Part& part, Version left) {
   for (size_t count = 0; count < std::min(stayers.size(), kOthersAtOnce); ++count) {
     const Address peer = stayers[(first + count) % stayers.size()];
-    const Deposit offered{part, store_.find(part).roles, store_.committed(), left};
+    const Store::Entry entry = store_.find(part);
+    const Deposit offered{part, entry.roles, store_.committed(),
+                          left, false,       settings_.world.empty() ? 0 : entry.footprint};
     if (deposit(settings_.identity, peer, store_, offered, threads_.stop_descriptor()))
       return store_.note_peer(part, peer);
   }
@@ -142,7 +144,7 @@ void Handover::start_asking(Address peer, const std::vector<Part>& parts) {
   threads_.spawn([=, this] {
     for (const auto& [id, verify] : ranks) {
       const Result<Held> held =
-          ask(settings_.identity, peer, {id, verify}, threads_.stop_descriptor());
+          ask(settings_.identity, peer, store_.world(), {id, verify}, threads_.stop_descriptor());
       const std::lock_guard lock(mutex_);
       note_answer(peer, id, held);
     }

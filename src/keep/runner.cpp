@@ -39,13 +39,6 @@ std::optional<MemoryCheckpoint> last_in(const admin::Status& status) {
 
 }  // namespace
 
-Result<admin::Status> declare(const Settings& settings) {
-  const Address address = settings.identity.address;
-  Result<admin::Status> status = admin::call(settings.dir, admin::GetStatus{}, kCallLimit);
-  if (!status || status->keeper == address || status->ended || status->ending) return status;
-  return admin::call(settings.dir, admin::Submit{DeclareKeeper{address}}, kCallLimit);
-}
-
 Runner::Runner(Settings settings, Store& store, World world, Cast cast)
     : settings_(std::move(settings)),
       store_(store),
@@ -133,9 +126,8 @@ void Runner::on(const Verify& verify) {
 }
 
 void Runner::on(const GiveWay& give_way) {
-  threads_.spawn([this, swap = Swap{set_, give_way.why}] {
-    std::ignore = admin::call(settings_.dir, admin::Submit{swap}, kCallLimit);
-  });
+  threads_.spawn(
+      [this, swap = Swap{set_, give_way.why}] { std::ignore = submit(settings_, {swap}); });
 }
 
 void Runner::on(const Record& record) {
@@ -256,11 +248,10 @@ void Runner::recall() {
 // A refusal means that the job has ended, or else that the runner is about to be stopped.
 void Runner::record(const MemoryCheckpoint& checkpoint) {
   // Nothing depends on the note of a dropped checkpoint, so that is tried once.
-  while (!admin::call(settings_.dir, admin::Submit{checkpoint}, kCallLimit) &&
-         checkpoint.fate != MemoryCheckpoint::Fate::kDropped) {
+  while (!submit(settings_, {checkpoint}) && checkpoint.fate != MemoryCheckpoint::Fate::kDropped) {
     if (!threads_.pause()) return;
     // On slow disks a request that timed out may have been committed since.
-    const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
+    const Result<admin::Status> status = read_log(settings_);
     const std::optional<MemoryCheckpoint> last = status ? status->in_memory : std::nullopt;
     if (last && last->id == checkpoint.id && last->fate == checkpoint.fate) break;
     // The log takes nothing once the job has its status. But no world follows, so our word is
@@ -298,7 +289,7 @@ void Runner::serve_rank(Descriptor socket) {
   if (!listing) return answer(socket, tl::unexpected(listing.error()));
   Caller caller{std::move(socket), std::move(*listing), cast_.latest(rank)};
   if (rank == 0) {
-    const auto status = admin::call(settings_.dir, admin::GetStatus{}, kGlanceLimit);
+    const auto status = read_log(settings_, {}, kGlanceLimit);
     if (status && status->world.set == set_) glanced_ = status->applied;
     caller.sealed_at = glanced_;
   }
@@ -327,7 +318,7 @@ void Runner::watch_homes() const {
       set_, RestartAsked{"a node's files in /dev/shm were removed", RestartCause::kLostFiles}};
   while (threads_.pause()) {
     if (access(homes_.c_str(), F_OK) == 0 || errno != ENOENT) continue;
-    if (admin::call(settings_.dir, admin::Submit{note}, kCallLimit)) return;
+    if (submit(settings_, {note})) return;
   }
 }
 

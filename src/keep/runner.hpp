@@ -10,8 +10,9 @@
 #include <mutex>
 
 #include "keep/folder.hpp"
+#include "keep/kept_world.hpp"
+#include "keep/log_calls.hpp"
 #include "keep/machine.hpp"
-#include "keep/service.hpp"
 #include "keep/spare_buddy.hpp"
 #include "keep/store.hpp"
 #include "keep/transfer.hpp"
@@ -19,9 +20,6 @@
 #include "local/seal.hpp"
 
 namespace pset::keep {
-
-// The daemon's status, once the log has this launcher's address.
-[[nodiscard]] Result<admin::Status> declare(const Settings& settings);
 
 class Runner {
  public:
@@ -36,10 +34,15 @@ class Runner {
   void stop();
   // Clears up after the threads that have ended. True if none is left.
   [[nodiscard]] bool reap() { return threads_.reap(); }
-  // As a Server::WorldHandler.
+  void join() { threads_.join(); }
+  // Takes a Put or a Message.
   void serve_peer(Link& link, const Request& request);
+  // The memory that this world's ranks here will yet take. `footprint` is a guess for ranks that
+  // have sealed nothing. With `counts_written` it looks at what they have written, which is slower.
+  [[nodiscard]] uint64_t owed_to_ranks(uint64_t footprint, bool counts_written) const;
+  [[nodiscard]] const std::filesystem::path& homes() const { return homes_; }
 
-  // As those of Service.
+  // As those of KeptWorld.
   void gathered(const std::vector<std::string_view>& parts);
   [[nodiscard]] int descriptor() const { return bell_.get(); }
   [[nodiscard]] News take_news(Duration elapsed);
@@ -117,8 +120,6 @@ class Runner {
   [[nodiscard]] std::optional<int64_t> kept_number() const {
     return restored_ ? restored_->number : from_disk_;
   }
-  // As in Intake.
-  [[nodiscard]] bool spares_ranks(uint64_t footprint, uint64_t bytes_left) const;
   [[nodiscard]] bool fits_its_rank(const Part& part) const;
   [[nodiscard]] std::filesystem::path home_of(uint32_t rank) const;
 

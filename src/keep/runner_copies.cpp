@@ -27,7 +27,7 @@ void Runner::on(const Fetch& fetch) {
 void Runner::on(const Survey& /*survey*/) {
   threads_.spawn([this] {
     do {
-      const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
+      const auto status = read_log(settings_, {.roster = true});
       if (!status || !status->in_touch || status->world.set.version < set_.version) continue;
       std::vector<Peer> peers;
       for (const admin::Seat& seat : status->roster) {
@@ -40,8 +40,9 @@ void Runner::on(const Survey& /*survey*/) {
 
 void Runner::on(const Ask& question) {
   threads_.spawn([=, this] {
-    const Result<Held> held = naming(question.peer, ask(settings_.identity, question.peer,
-                                                        {question.id}, threads_.stop_descriptor()));
+    const Result<Held> held =
+        naming(question.peer, ask(settings_.identity, question.peer, store_.world(), {question.id},
+                                  threads_.stop_descriptor()));
     step([&] {
       machine_.answered(question.peer, held.map([](const Held& all) { return all.ranks; }));
     });
@@ -87,7 +88,8 @@ void Runner::serve_peer(Link& link, const Request& request) {
 }
 
 Result<Link> Runner::call(Address peer, const Request& request) const {
-  return keep::call(settings_.identity, peer, request, threads_.stop_descriptor());
+  return keep::call(settings_.identity, peer, {store_.world(), request},
+                    threads_.stop_descriptor());
 }
 
 Result<Checksum> Runner::get(const Fetch& fetch) {
@@ -114,10 +116,9 @@ Result<Checksum> Runner::put(const Copy& copy, std::optional<Checksum> known) {
 
 Result<Checksum> Runner::receive(Link& link, const Put& put) {
   const fs::path draft = store_.new_draft();
-  Intake intake{put.part, store_.streams()};
+  Intake intake{put.part, store_.streams(), {}, store_.world()};
   // Without its own files the node is of no use, so those may take all the room that there is.
-  if (!cast_.at_start.contains(put.part.rank))
-    intake.spares_ranks = std::bind_front(&Runner::spares_ranks, this);
+  if (!cast_.at_start.contains(put.part.rank)) intake.spares_ranks = settings_.spares_ranks;
   Result<Checksum> taken = receive_folder(link, draft, intake).and_then([&](Taken files) {
     Result<> installed = fail(PSET_SUPERSEDED, "the world is over");
     step([&] { installed = install(draft, put, files, link.peer()); });
@@ -129,7 +130,7 @@ Result<Checksum> Runner::receive(Link& link, const Put& put) {
 
 // Each rank of ours will come to hold two checkpoints: the committed one and its next. A copy that
 // took that memory would get a rank killed while it writes.
-bool Runner::spares_ranks(uint64_t footprint, uint64_t bytes_left) const {
+uint64_t Runner::owed_to_ranks(uint64_t footprint, bool counts_written) const {
   std::map<uint32_t, std::vector<uint64_t>> held;  // footprints by rank, the newest last
   for (const auto& [part, checksum] : store_.holdings()) {
     if (cast_.at_start.contains(part.rank)) held[part.rank].push_back(store_.find(part).footprint);
@@ -139,11 +140,11 @@ bool Runner::spares_ranks(uint64_t footprint, uint64_t bytes_left) const {
   for (const auto& [rank, footprints] : held) owed += footprints.size() == 1 ? footprints[0] : 0;
   // What they have written already is no longer free, and must not count twice.
   for (const auto& [rank, role] : cast_.at_start) {
-    if (owed <= bytes_left || held[rank].size() > 1) continue;
+    if (!counts_written || held[rank].size() > 1) continue;
     const uint64_t written = list_folder(home_of(rank) / "next").value_or(Listing()).footprint();
     owed -= std::min({owed, written, held[rank].empty() ? footprint : held[rank][0]});
   }
-  return owed <= bytes_left;
+  return owed;
 }
 
 }  // namespace pset::keep

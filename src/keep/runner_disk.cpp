@@ -49,8 +49,9 @@ Result<> Runner::restore_from_disk() {
   step([&] { size = machine_.world().size; });
   if (size == 0) return world_is_over();
   return settings_.disk
-      ->restore({set_.version, size, cast_.at_start, homes_, cast_.is_last_chance},
-                [&] { return check_wanted(threads_.stop_descriptor(), -1); })
+      ->restore(
+          {set_.version, size, cast_.at_start, homes_, cast_.is_last_chance, cast_.max_rejections},
+          [&] { return check_wanted(threads_.stop_descriptor(), -1); })
       .map([&](std::optional<int64_t> number) { step([&] { from_disk_ = number; }); });
 }
 
@@ -94,10 +95,9 @@ Result<CheckpointId> Runner::await_commit(const seal::Request& request,
 Result<int64_t> Runner::await_disk(const seal::Request& request,
                                    const DiskTier::Patience& patience) {
   if (request.number == PSET_NO_VALUE) {
-    return admin::call(settings_.dir, admin::GetStatus{}, kCallLimit)
-        .map([](const admin::Status& status) {
-          return status.flush.list.empty() ? PSET_NO_VALUE : status.flush.list[0].number;
-        });
+    return read_log(settings_).map([](const admin::Status& status) {
+      return status.flush.list.empty() ? PSET_NO_VALUE : status.flush.list[0].number;
+    });
   }
   if (!settings_.disk)
     return fail(PSET_BAD_ARGUMENT, "no checkpoint reaches the disk without --flush");
@@ -110,11 +110,11 @@ Result<int64_t> Runner::await_disk(const seal::Request& request,
 Result<> Runner::reject(const seal::Request& request) const {
   Rejection rejection{.world = set_.version, .by_program = true, .reason = request.reason};
   if (request.number != PSET_NO_VALUE) rejection.from = request.number;
-  const admin::Submit submit{FlushNote{.what = rejection}};
+  const FlushNote note{.what = rejection, .world = settings_.world};
   bool is_logged = false;
   do {
     if (is_logged) continue;
-    const Result<admin::Status> status = admin::call(settings_.dir, submit, kCallLimit);
+    const Result<admin::Status> status = submit(settings_, {note});
     const pset_status outcome = status ? PSET_OK : status.error().status;
     if (outcome == PSET_NOT_FOUND) return tl::unexpected(status.error());
     if (outcome == PSET_ENDED) return tl::unexpected(status.error());
@@ -122,7 +122,7 @@ Result<> Runner::reject(const seal::Request& request) const {
   } while (threads_.pause());
   if (is_logged) return {};
   // Another rank's rejection may have ended the world before ours came.
-  const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
+  const Result<admin::Status> status = read_log(settings_);
   const std::optional<Rejection> logged = status ? status->flush.rejection : std::nullopt;
   const bool is_covered = logged && logged->world == set_.version &&
                           (!rejection.from || logged->from <= rejection.from);

@@ -29,7 +29,8 @@ bool Runner::is_settling() {
 // then find the same.
 void Runner::watch_neighbour(Address peer) {
   while (threads_.pause()) {
-    const Result<Held> held = ask(settings_.identity, peer, {}, threads_.stop_descriptor());
+    const Result<Held> held =
+        ask(settings_.identity, peer, store_.world(), {}, threads_.stop_descriptor());
     if (held ? !held->leaving : !is_refusal(held.error())) continue;
     if (held) store_.note_committed(held->committed);
     has_neighbour_left_ = true;
@@ -61,7 +62,7 @@ std::optional<int64_t> Runner::uncommitted(const SetName& world) {
   lock.unlock();
   if (world != set_ || !sealed || store_.committed() >= *sealed) return std::nullopt;
   // The log hears of a commit before most nodes do.
-  const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
+  const Result<admin::Status> status = read_log(settings_);
   if (status && status->in_memory && status->in_memory->id >= *sealed) return std::nullopt;
   return sealed->number;
 }
@@ -69,7 +70,7 @@ std::optional<int64_t> Runner::uncommitted(const SetName& world) {
 std::vector<std::string> Runner::farewell() {
   if (!cast_.at_start.contains(0)) return {};
   // A launcher that the world has left behind has nothing of the log's last checkpoint.
-  const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
+  const Result<admin::Status> status = read_log(settings_);
   if (status && status->in_memory) store_.note_committed(status->in_memory->id);
   const CheckpointId committed = store_.committed();
   std::vector<std::string> lines;

@@ -6,11 +6,32 @@
 #include "keep/folder.hpp"
 
 namespace pset::keep {
+namespace {
 
-Server::Server(const Identity& identity, Descriptor listener, Store& store, WorldHandler handler)
+void verify(Store& store, const Part& part) {
+  const std::optional<Checksum> known = store.find(part).checksum;
+  if (!known) return;
+  const Result<Checksum> found = checksum_folder(store.path_of(part));
+  if (found ? *found != known : is_damage(found.error())) store.set_checksum(part, std::nullopt);
+}
+
+void give(Link& link, Store* store, const Part& part) {
+  const Store::Entry entry = store ? store->find(part) : Store::Entry();
+  const bool is_told =
+      link.send(encode(Offer{entry.checksum.has_value(), entry.roles})).has_value();
+  if (!is_told || !store || !entry.checksum) return;
+  store->note_peer(part, link.peer());
+  const Result<Checksum> sent = send_folder(link, store->path_of(part), entry.checksum);
+  if (!sent && is_damage(sent.error())) store->set_checksum(part, std::nullopt);
+}
+
+}  // namespace
+
+Server::Server(const Identity& identity, Descriptor listener, FindStore find_store,
+               WorldHandler handler)
     : identity_(identity),
       listener_(std::move(listener)),
-      store_(store),
+      find_store_(std::move(find_store)),
       handler_(std::move(handler)) {}
 
 Result<> Server::start() {
@@ -53,37 +74,26 @@ void Server::admit(Descriptor socket) {
 }
 
 void Server::serve(Link& link) {
-  const Result<Request> request = link.receive_as<Request>();
-  if (!request) return;
+  const Result<Envelope> envelope = link.receive_as<Envelope>();
+  if (!envelope) return;
+  const std::shared_ptr<Store> store = find_store_(envelope->world);
   std::visit(
-      Overloaded{[&](const Get& get) { give(link, get.part); },
-                 [&](const Share& share) {
-                   if (is_damage(share_folder(link, store_.path_of(share.part), share)))
-                     store_.set_checksum(share.part, std::nullopt);
-                 },
-                 [&](const List& list) {
-                   for_each_number(list.verify, [&](uint32_t rank) { verify({list.id, rank}); });
-                   const Version started = store_.started();  // first: it vouches for the commit
-                   std::ignore = link.send(encode(
-                       Held{store_.ranks_of(list.id), leaving_, store_.committed(), started}));
-                 },
-                 [&](const auto& /*other*/) { handler_(link, *request); }},
-      *request);
+      Overloaded{
+          [&](const Get& get) { give(link, store.get(), get.part); },
+          [&](const Share& share) {
+            if (store && is_damage(share_folder(link, store->path_of(share.part), share)))
+              store->set_checksum(share.part, std::nullopt);
+          },
+          [&](const List& asked) { std::ignore = link.send(encode(list(store.get(), asked))); },
+          [&](const auto& /*other*/) { handler_(link, *envelope); }},
+      envelope->request);
 }
 
-void Server::verify(const Part& part) {
-  const std::optional<Checksum> known = store_.find(part).checksum;
-  if (!known) return;
-  const Result<Checksum> found = checksum_folder(store_.path_of(part));
-  if (found ? *found != known : is_damage(found.error())) store_.set_checksum(part, std::nullopt);
-}
-
-void Server::give(Link& link, const Part& part) {
-  const Store::Entry entry = store_.find(part);
-  if (!link.send(encode(Offer{entry.checksum.has_value(), entry.roles})) || !entry.checksum) return;
-  store_.note_peer(part, link.peer());
-  const Result<Checksum> sent = send_folder(link, store_.path_of(part), entry.checksum);
-  if (!sent && is_damage(sent.error())) store_.set_checksum(part, std::nullopt);
+Held Server::list(Store* store, const List& asked) const {
+  if (!store) return {.leaving = leaving_};
+  for_each_number(asked.verify, [&](uint32_t rank) { verify(*store, {asked.id, rank}); });
+  const Version started = store->started();  // first: it vouches for the commit
+  return {store->ranks_of(asked.id), leaving_ || store->is_leaving(), store->committed(), started};
 }
 
 }  // namespace pset::keep

@@ -1,29 +1,37 @@
 #include "keep/service.hpp"
 
+#include <sys/stat.h>
+
 #include "base/address.hpp"
-#include "keep/deposits.hpp"
-#include "keep/handover.hpp"
-#include "keep/runner.hpp"
+#include "base/hash.hpp"
+#include "directory/layout_worlds.hpp"
+#include "keep/log_calls.hpp"
 #include "keep/server.hpp"
 
 namespace pset::keep {
 
-// Time in which the job was suspended counts against nobody.
-constexpr Duration kLongestTick = std::chrono::milliseconds(500);
+constexpr int kPausesBetweenSweeps = 10;
 
-Service::Service(Settings settings, std::filesystem::path root, uint32_t slots)
+Service::Service(Settings settings, std::filesystem::path root, uint32_t slots,
+                 bool has_many_worlds, KeptWorld::MakeDisk make_disk)
     : settings_(std::move(settings)),
+      root_(std::move(root)),
       slots_(slots),
-      store_(std::make_unique<Store>(std::move(root), slots)),
-      deposits_(std::make_unique<Deposits>(*store_, slots, settings_.limit_bytes)),
-      handover_(std::make_unique<Handover>(settings_, *store_)) {}
+      has_many_worlds_(has_many_worlds),
+      make_disk_(std::move(make_disk)),
+      streams_(std::make_shared<Streams>(slots)) {
+  settings_.spares_ranks = std::bind_front(&Service::spares_ranks, this);
+  settings_.deposited_beside = std::bind_front(&Service::deposited_beside, this);
+}
 
+// One world's threads look at the other worlds, so all must have ended before any world goes.
 Service::~Service() {
-  end();
+  for (const auto& world : all()) world->end();
+  threads_.join();
   server_.reset();
-  runners_.clear();
-  disk_.reset();
-  remove_folder(store_->root());
+  for (const auto& world : all()) world->close();
+  worlds_.clear();
+  remove_folder(root_);
 }
 
 Result<> Service::open() {
@@ -31,115 +39,144 @@ Result<> Service::open() {
   if (Result<> loaded = load_ciphers(); !loaded) return loaded;
   return listen_on(ip_of(settings_.identity.address)).and_then([&](Listener listener) {
     settings_.identity.address = listener.address;
-    server_ = std::make_unique<Server>(settings_.identity, std::move(listener.socket), *store_,
-                                       [this](Link& link, const Request& request) {
-                                         if (const auto* offered = std::get_if<Deposit>(&request))
-                                           return deposits_->serve(link, *offered);
-                                         if (const auto runner = present())
-                                           runner->serve_peer(link, request);
-                                       });
-    // Also as a spare, or a world could wait for the node's last launcher to answer.
+    if (!has_many_worlds_) std::ignore = open_world("");
+    const auto find_store = [this](const std::string& name) -> std::shared_ptr<Store> {
+      const std::shared_ptr<KeptWorld> world = find(name);
+      return {world, world ? &world->store() : nullptr};
+    };
+    server_ = std::make_unique<Server>(settings_.identity, std::move(listener.socket), find_store,
+                                       std::bind_front(&Service::serve_peer, this));
     threads_.spawn([this] {
+      // Also as a spare, or a world could wait for the node's last launcher to answer.
       while (!declare(settings_) && threads_.pause()) continue;
+      for (uint64_t pauses = 1; has_many_worlds_ && threads_.pause(); ++pauses) {
+        if (pauses % kPausesBetweenSweeps == 0) sweep();
+      }
     });
     return server_->start();
   });
 }
 
-Result<> Service::begin(const SetName& set, uint32_t size, Cast cast) {
-  end();
-  deposits_->set_world(set.version);
-  version_ = set.version;
-  World world{.set = set,
-              .size = size,
-              .address = settings_.identity.address,
-              .rack = settings_.rack,
-              .slots = slots_};
-  for (const auto& [rank, role] : cast.at_start) world.ranks.push_back(rank);
-  const auto runner =
-      std::make_shared<Runner>(settings_, *store_, std::move(world), std::move(cast));
-  return runner->start(present().get()).map([&] {
-    const std::lock_guard lock(mutex_);
-    runners_.push_back(runner);
-  });
-}
-
-std::shared_ptr<Runner> Service::present() const {
+std::shared_ptr<KeptWorld> Service::open_world(const std::string& name) {
+  Settings settings = settings_;
+  if (has_many_worlds_) settings.world = name;
   const std::lock_guard lock(mutex_);
-  return runners_.empty() ? nullptr : runners_.back();
+  std::shared_ptr<KeptWorld>& world = worlds_[settings.world];
+  if (world) return world;
+  // A count names the folder, since the last store of that world may still be going.
+  const std::filesystem::path folder =
+      has_many_worlds_ ? root_ / fmt::format("of.{}", ++stores_made_) : root_;
+  for (const std::filesystem::path& one : {root_, folder}) mkdir(one.c_str(), 0700);
+  world = std::make_shared<KeptWorld>(std::move(settings), folder, slots_, streams_, make_disk_);
+  return world;
 }
 
-void Service::end() {
-  if (!runners_.empty()) runners_.back()->stop();
-  deposits_->set_world(std::nullopt);
+std::shared_ptr<KeptWorld> Service::find(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = worlds_.find(name);
+  return found == worlds_.end() ? nullptr : found->second;
 }
 
-void Service::gathered(const std::vector<std::string_view>& parts) {
-  runners_.back()->gathered(parts);
+Service::Worlds Service::all() const {
+  const std::lock_guard lock(mutex_);
+  Worlds worlds;
+  for (const auto& [name, world] : worlds_) worlds.push_back(world);
+  return worlds;
 }
 
-int Service::descriptor() const { return runners_.empty() ? -1 : runners_.back()->descriptor(); }
-
-News Service::take_news(Time now) {
-  const Duration elapsed = std::min(now - std::exchange(served_, now), kLongestTick);
+std::vector<std::string> Service::serve(Time now) {
   if (server_) server_->reap();
-  if (runners_.empty()) {
-    handover_->note_roster(now, false);  // a deposit may come when the daemon has gone
-    return {};
+  std::unique_lock lock(mutex_);
+  std::vector<std::string> lines = std::exchange(last_lines_, {});
+  lock.unlock();
+  for (const auto& world : all()) {
+    world->tidy(now);
+    world->take_disk_lines(lines);
   }
-  {
-    const std::lock_guard lock(mutex_);
-    runners_.remove_if(
-        [&](const auto& runner) { return runner->reap() && runner != runners_.back(); });
-  }
-  News news = runners_.back()->take_news(elapsed);
-  const bool was_ready = std::exchange(was_ready_, is_ready());
-  handover_->note_roster(now, news.committed || was_ready != was_ready_);
-  if (const std::optional<CheckpointId> id = std::exchange(news.committed, std::nullopt);
-      id && id->number > greatest_) {
-    greatest_ = id->number;
-    if (id->version == version_) news.committed = id;
-  }
-  return news;
+  return lines;
 }
 
-bool Service::is_ready() const { return runners_.empty() || runners_.back()->is_ready(); }
-
-std::map<std::string, std::string> Service::variables_for(uint32_t rank) const {
-  return runners_.back()->variables_for(rank);
+void Service::serve_peer(Link& link, const Envelope& envelope) {
+  const auto* offered = std::get_if<Deposit>(&envelope.request);
+  // The name goes into the path of the world's folder on disk.
+  if (offered && has_many_worlds_ == find_fault(WorldTerms{envelope.world}).has_value()) return;
+  const auto world = offered ? open_world(envelope.world) : find(envelope.world);
+  if (world) world->serve_peer(link, envelope.request);
 }
 
-std::optional<int64_t> Service::unsettled() const {
-  return runners_.empty() ? std::nullopt : runners_.back()->unsettled();
+bool Service::spares_ranks(uint64_t footprint, uint64_t bytes_left) const {
+  const Worlds worlds = all();
+  const auto suffices = [&](bool counts_written) {
+    uint64_t owed = 0;
+    for (const auto& world : worlds) owed += world->owed_to_ranks(footprint, counts_written);
+    return owed <= bytes_left;
+  };
+  return suffices(false) || suffices(true);
 }
 
-bool Service::awaits_commit(uint32_t rank) const {
-  return !runners_.empty() && runners_.back()->awaits_commit(rank);
+uint64_t Service::deposited_beside(const std::string& world) const {
+  uint64_t bytes = 0;
+  for (const auto& other : all()) bytes += other->name() == world ? 0 : other->deposited_bytes();
+  return bytes;
 }
 
 bool Service::has_job_ended() const {
-  const Result<admin::Status> status = admin::call(settings_.dir, admin::GetStatus{}, kCallLimit);
+  const Result<admin::Status> status = read_log(settings_);
   return status && (status->ended || status->ending);
 }
 
-bool Service::is_settling() {
-  if (!runners_.empty() && runners_.back()->is_settling()) return true;
+bool Service::ask_all(bool (KeptWorld::*question)()) {
+  return std::ranges::count_if(all(), question) > 0;
+}
+
+void Service::note_leaving() {
   if (server_) server_->note_leaving();
-  return false;
-}
-
-std::vector<std::string> Service::farewell() {
-  return runners_.empty() ? std::vector<std::string>() : runners_.back()->farewell();
-}
-
-std::optional<int64_t> Service::uncommitted(const SetName& world) {
-  return runners_.empty() ? std::nullopt : runners_.back()->uncommitted(world);
 }
 
 bool Service::holds_last_copy() {
-  if (server_) server_->note_leaving();
-  if (runners_.empty() && store_->holdings().empty()) return false;
-  return handover_->is_awaited(version_);
+  note_leaving();
+  return ask_all(&KeptWorld::holds_last_copy);
+}
+
+bool Service::owes_flush() { return ask_all(&KeptWorld::owes_flush); }
+
+// ---- On the thread ----
+
+void Service::sweep() {
+  for (std::shared_ptr<KeptWorld>& world : all()) {
+    const KeptWorld::Need need = world->sweep();
+    if (need != KeptWorld::Need::kWhole) retire(std::move(world), need);
+  }
+  if (make_disk_) adopt_owed_flushes();
+}
+
+// Whoever uses a world holds it, and gets it under the lock. So one that only we hold can't change.
+void Service::retire(std::shared_ptr<KeptWorld> world, KeptWorld::Need need) {
+  std::unique_lock lock(mutex_);
+  if (world.use_count() > 2) return;
+  if (need == KeptWorld::Need::kParts && !world->store().holdings().empty()) return;
+  world->take_disk_lines(last_lines_);
+  worlds_.erase(world->name());
+  lock.unlock();
+  world.reset();
+}
+
+// An ended world has no status until its last flush has succeeded or failed. If all its copies are
+// gone, no node would notice that, so each such world has one launcher that looks after it.
+void Service::adopt_owed_flushes() {
+  Result<admin::Status> status = read_log(settings_);
+  if (status && !status->owed_flushes.empty()) status = read_log(settings_, {.roster = true});
+  if (!status) return;
+  std::vector<Address> launchers;
+  for (const admin::Seat& seat : status->roster) {
+    if (seat.launched && seat.keeper) launchers.push_back(*seat.keeper);
+  }
+  for (const std::string& name : status->owed_flushes) {
+    if (!launchers.empty() &&
+        launchers[hash_bytes(name) % launchers.size()] == settings_.identity.address) {
+      std::ignore = open_world(name);
+    }
+  }
 }
 
 }  // namespace pset::keep

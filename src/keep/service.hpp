@@ -1,111 +1,70 @@
-// A launcher's checkpoints in memory. It works on threads of its own, so no call here waits for a
-// copy, and a rank's seal does not wait for the launcher.
+// A launcher's checkpoints in memory, of all worlds. One server answers for them all.
+//
+// A world has a KeptWorld here only while it runs on this node, or has copies here, so the threads
+// follow the node's own worlds and not the job's.
+//
+//   ROOT/           the store of a job that declares no worlds
+//   ROOT/of.COUNT/  a declared world's store
 #pragma once
 
-#include <filesystem>
-#include <functional>
-#include <list>
-#include <memory>
-#include <mutex>
-#include <optional>
-#include <string>
-#include <vector>
-
-#include "directory/request.hpp"
-#include "keep/disk_tier.hpp"
-#include "keep/roles.hpp"
-#include "keep/settings.hpp"
-#include "keep/threads.hpp"
+#include "keep/kept_world.hpp"
 
 namespace pset::keep {
 
-// What has happened since the launcher last asked.
-struct News {
-  std::optional<std::string> give;  // to the world's next fence, before any of the ranks'
-  std::vector<std::string> lines;   // for the user
-  // By this world, with a greater number than any before. Otherwise a program that seals its first
-  // step again and then always crashes would never end.
-  std::optional<CheckpointId> committed;
-  std::string failure;  // why this node can't take part
-};
-
-// The roles of a node's ranks in one world.
-struct Cast {
-  std::map<uint32_t, Role> at_start;          // by rank
-  std::function<Role(uint32_t rank)> latest;  // for any thread
-  bool is_last_chance = false;                // one more crash would end the job
-};
-
-class Deposits;
-class Handover;
-class Runner;
 class Server;
 
 class Service {
  public:
-  // `root` is a folder in memory, which goes with the service.
-  Service(Settings settings, std::filesystem::path root, uint32_t slots);
+  // `root` is a folder in memory, which goes with the service. `make_disk` is empty without
+  // --flush.
+  Service(Settings settings, std::filesystem::path root, uint32_t slots, bool has_many_worlds,
+          KeptWorld::MakeDisk make_disk = {});
   ~Service();
-  // Makes the checkpoints' tier on disk, before any world. It gets the store as its last argument.
-  template <class Tier, class... Arguments>
-  Tier& add_disk(Arguments... arguments) {
-    auto tier = std::make_unique<Tier>(std::move(arguments)..., *store_);
-    Tier& made = *tier;
-    settings_.disk = &made;
-    disk_ = std::move(tier);
-    return made;
-  }
   // Begins to listen, and tells the log where. Call it first.
   [[nodiscard]] Result<> open();
+  [[nodiscard]] Address address() const { return settings_.identity.address; }
 
-  // The last world's ranks must be gone from this node, or have met on the new one.
-  [[nodiscard]] Result<> begin(const SetName& set, uint32_t size, Cast cast);
-  // Stops the world's copies at once. Other launchers can still fetch what we hold.
-  void end();
-  void gathered(const std::vector<std::string_view>& parts);
+  // It lasts for at least as long as the caller holds it.
+  [[nodiscard]] std::shared_ptr<KeptWorld> open_world(const std::string& name);
+  // Call it about ten times a second. Returns lines for the user, about checkpoints on disk.
+  [[nodiscard]] std::vector<std::string> serve(Time now);
 
-  // Call take_news() when this is readable, and about ten times a second. Negative between worlds.
-  [[nodiscard]] int descriptor() const;
-  [[nodiscard]] News take_news(Time now);
-
-  // Whether the world's ranks may start.
-  [[nodiscard]] bool is_ready() const;
-  // Once they may.
-  [[nodiscard]] std::map<std::string, std::string> variables_for(uint32_t rank) const;
-
-  // As Machine::unsettled(), until end().
-  [[nodiscard]] std::optional<int64_t> unsettled() const;
-  // Whether that rank's last seal is not yet settled, until end().
-  [[nodiscard]] bool awaits_commit(uint32_t rank) const;
   // It asks the daemon, and is false if that does not answer.
   [[nodiscard]] bool has_job_ended() const;
-  // For a launcher whose job has ended, and whose ranks are gone: whether it must stay for the
-  // commit of their last seal. Call it again and again.
-  [[nodiscard]] bool is_settling();
-  // Lines for the user on what goes with the job. Only rank 0's launcher has any.
-  [[nodiscard]] std::vector<std::string> farewell();
-  // The number of this node's last seal in that world, unless the seal is committed.
-  [[nodiscard]] std::optional<int64_t> uncommitted(const SetName& world);
-  // For a launcher that is leaving: as Handover::is_awaited().
+  // From now on, nobody should count on our copies.
+  void note_leaving();
+  // For a launcher that is leaving. They are true if those of KeptWorld are for any world.
   [[nodiscard]] bool holds_last_copy();
+  [[nodiscard]] bool owes_flush();
 
  private:
-  [[nodiscard]] std::shared_ptr<Runner> present() const;
+  using Worlds = std::vector<std::shared_ptr<KeptWorld>>;
+
+  [[nodiscard]] std::shared_ptr<KeptWorld> find(const std::string& name) const;
+  [[nodiscard]] Worlds all() const;
+  // Asks every world, since a question also sets its work going.
+  [[nodiscard]] bool ask_all(bool (KeptWorld::*question)());
+  void serve_peer(Link& link, const Envelope& envelope);
+  // As in Settings.
+  [[nodiscard]] bool spares_ranks(uint64_t footprint, uint64_t bytes_left) const;
+  [[nodiscard]] uint64_t deposited_beside(const std::string& world) const;
+
+  // These run on a thread of their own.
+  void sweep();
+  void retire(std::shared_ptr<KeptWorld> world, KeptWorld::Need need);
+  void adopt_owed_flushes();
 
   Settings settings_;
+  const std::filesystem::path root_;
   const uint32_t slots_;
-  std::unique_ptr<Store> store_;
-  std::unique_ptr<DiskTier> disk_;
-  std::unique_ptr<Deposits> deposits_;
-  mutable std::mutex mutex_;  // for changes of the next, which the server reads
-  // The last is the present world's. The others wait for their threads to end.
-  std::list<std::shared_ptr<Runner>> runners_;
+  const bool has_many_worlds_;
+  const KeptWorld::MakeDisk make_disk_;
+  const std::shared_ptr<Streams> streams_;
+  mutable std::mutex mutex_;                                  // for the next three
+  std::map<std::string, std::shared_ptr<KeptWorld>> worlds_;  // by Settings::world
+  uint64_t stores_made_ = 0;
+  std::vector<std::string> last_lines_;  // of worlds that have been retired
   std::unique_ptr<Server> server_;
-  std::unique_ptr<Handover> handover_;
-  Version version_;
-  std::optional<int64_t> greatest_;
-  Time served_;
-  bool was_ready_ = false;
   Threads threads_;
 };
 

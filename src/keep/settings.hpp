@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 
 #include "wire/handshake.hpp"
@@ -21,7 +22,14 @@ struct Settings {
   // How long a rank's pset_leave waits for the commit of its last seal. Only the MPI library's
   // ranks wait, since their leave ends their world.
   Duration leave_limit{};
-  DiskTier* disk = nullptr;  // the Service puts it in, with --flush
+
+  // ---- The Service puts these in ----
+  std::string world;         // its name, or empty in a job that declares no worlds
+  DiskTier* disk = nullptr;  // with --flush
+  // As in Intake, for the ranks of all worlds on this node.
+  std::function<bool(uint64_t footprint, uint64_t bytes_left)> spares_ranks;
+  // What this node keeps for other worlds than that one, which do not run here.
+  std::function<uint64_t(const std::string& world)> deposited_beside;
 };
 
 }  // namespace pset::keep

@@ -2,7 +2,7 @@
 
 #include "base/address.hpp"
 #include "keep/deposits.hpp"
-#include "local/admin.hpp"
+#include "keep/log_calls.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::keep {
@@ -12,11 +12,16 @@ namespace {
 constexpr Duration kRest = std::chrono::minutes(1);
 constexpr int kMostSparesTried = 2;  // for one part
 
-// Another rack counts most, and then that the spare has our files already.
+// Another rack counts most, and then that the spare has our files already. Among many worlds
+// each node begins its search half way round the roster, so that the copies spread over all nodes.
 std::vector<Address> spares_in(const admin::Status& status, const Settings& settings,
                                std::optional<Address> present) {
   std::vector<std::tuple<bool, bool, Address>> ranked;
-  for (uint32_t node = 0; node < status.roster.size(); ++node) {
+  const size_t seats = status.roster.size();
+  const size_t first =
+      settings.world.empty() ? 0 : status.self.value_or(NodeId()).value + seats / 2;
+  for (size_t count = 0; count < seats; ++count) {
+    const auto node = static_cast<uint32_t>((first + count) % seats);
     const admin::Seat& seat = status.roster[node];
     if (seat.launched && seat.keeper && seat.keeper != settings.identity.address &&
         !status.drained.test(NodeId(node))) {
@@ -34,7 +39,8 @@ std::vector<Address> spares_in(const admin::Status& status, const Settings& sett
 
 SpareBuddy::Outcome SpareBuddy::copy(const Part& part, int stop) {
   const Store::Entry entry = store_.find(part);
-  const Deposit offered{part, entry.roles, store_.committed(), Version(world_.value - 1), true};
+  const Deposit offered{part, entry.roles,          store_.committed(), Version(world_.value - 1),
+                        true, settings_.limit_bytes};
   std::optional<Checksum> checksum = entry.checksum;
   std::string complaint;
   for (int tried = 0; tried < kMostSparesTried; ++tried) {
@@ -45,8 +51,9 @@ SpareBuddy::Outcome SpareBuddy::copy(const Part& part, int stop) {
     if (given && *given) checksum = *given;
     if (given || is_damage(given.error())) break;
     if (give_up(*spare)) {
-      complaint = fmt::format("the spare at {} has no second copy of checkpoint {} in memory: {}",
-                              to_string(*spare), part.id.number, given.error().message);
+      complaint = fmt::format("the {} at {} has no second copy of checkpoint {} in memory: {}",
+                              settings_.world.empty() ? "spare" : "launcher", to_string(*spare),
+                              part.id.number, given.error().message);
     }
   }
   return {checksum ? *checksum : checksum_folder(store_.path_of(part)), complaint};
@@ -57,7 +64,7 @@ std::optional<Address> SpareBuddy::choose(CheckpointId id) {
   const std::lock_guard lock(mutex_);
   const auto best = [&] { return spares_.empty() ? std::nullopt : std::optional(spares_.front()); };
   if (std::exchange(listed_for_, id) != id) {
-    const auto status = admin::call(settings_.dir, admin::GetStatus{.roster = true}, kCallLimit);
+    const auto status = read_log(settings_, {.roster = true});
     if (status) spares_ = spares_in(*status, settings_, best());
   }
   std::erase_if(given_up_, [](const auto& one) { return one.second <= current_time(); });

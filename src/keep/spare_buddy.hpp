@@ -2,7 +2,7 @@
 //
 // Such a world must not depend on a spare. So a checkpoint is committed with one copy if there is
 // no spare, or none that takes it. A spare keeps the parts as deposits, and so already has them if
-// it comes to take the node's place.
+// it comes to take the node's place. Among many worlds, any other launcher counts as a spare here.
 #pragma once
 
 #include "keep/settings.hpp"

@@ -1,4 +1,5 @@
-// The parts in a launcher's memory. They outlive its worlds. Any thread may call any method.
+// One world's parts in a launcher's memory. They outlive its attempts. Any thread may call any
+// method.
 //
 //   ROOT/part.VERSION.NUMBER.RANK/   a part; it is read only once whole
 //   ROOT/draft.COUNT/                a part that is coming or going
@@ -6,6 +7,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <set>
 
@@ -25,13 +27,16 @@ class Store {
     bool was_ours = false;  // a rank of this node has had the files, and may have written into them
   };
 
-  explicit Store(std::filesystem::path root, uint32_t slots = 1)
-      : root_(std::move(root)), streams_(slots) {}
+  // `world` is as in Settings. All stores of a node share their `streams`.
+  explicit Store(std::filesystem::path root, std::string world = "",
+                 std::shared_ptr<Streams> streams = std::make_shared<Streams>(1))
+      : root_(std::move(root)), world_(std::move(world)), streams_(std::move(streams)) {}
 
   [[nodiscard]] const std::filesystem::path& root() const { return root_; }
+  [[nodiscard]] const std::string& world() const { return world_; }
   [[nodiscard]] std::filesystem::path path_of(const Part& part) const;
   [[nodiscard]] std::filesystem::path new_draft();
-  [[nodiscard]] Streams& streams() { return streams_; }
+  [[nodiscard]] Streams& streams() { return *streams_; }
 
   // None of these touches a file.
   void add(const Part& part, Entry entry);
@@ -44,6 +49,8 @@ class Store {
   void note_committed(CheckpointId id);
   // That world has restored its checkpoint, or does without.
   void note_started(Version world) { started_ = world; }
+  // From now on, nobody should count on these copies.
+  void note_leaving() { is_leaving_ = true; }
 
   // An empty entry if there is no such part.
   [[nodiscard]] Entry find(const Part& part) const;
@@ -53,12 +60,15 @@ class Store {
   // The last that this launcher has heard of.
   [[nodiscard]] CheckpointId committed() const;
   [[nodiscard]] Version started() const { return started_; }
+  [[nodiscard]] bool is_leaving() const { return is_leaving_; }
 
  private:
   const std::filesystem::path root_;
-  Streams streams_;
+  const std::string world_;
+  const std::shared_ptr<Streams> streams_;
   std::atomic<uint64_t> drafts_ = 0;
   std::atomic<Version> started_;
+  std::atomic<bool> is_leaving_ = false;
   mutable std::mutex mutex_;
   std::map<Part, Entry> entries_;
   CheckpointId committed_;

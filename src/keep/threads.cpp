@@ -10,7 +10,7 @@ constexpr std::chrono::milliseconds kPause{100};
 Threads::Threads() : stop_(eventfd(0, EFD_CLOEXEC)) {}
 
 // A thread that is ending may still start another.
-Threads::~Threads() {
+void Threads::join() {
   stop();
   const auto take_all = [this] {
     const std::lock_guard lock(mutex_);

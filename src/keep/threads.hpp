@@ -15,7 +15,7 @@ class Threads {
   Threads();
   Threads(const Threads&) = delete;
   Threads& operator=(const Threads&) = delete;
-  ~Threads();
+  ~Threads() { join(); }
 
   template <class Work>
   void spawn(Work work) {
@@ -26,6 +26,8 @@ class Threads {
   bool reap();
 
   void stop() const;
+  // Stops them, and waits for them.
+  void join();
   // It is readable after stop(). Negative if none could be made.
   [[nodiscard]] int stop_descriptor() const { return stop_.get(); }
   // Between two tries. False after stop().

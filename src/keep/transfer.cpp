@@ -111,7 +111,9 @@ class Download {
   // The other streams can do without one that can't be opened.
   [[nodiscard]] Result<> help() {
     Result<Link> link = link_.dial_again();
-    if (!link || !link->send(encode(Request(Share{intake_.part, listing_checksum_})))) return {};
+    if (!link ||
+        !link->send(encode(Envelope{intake_.world, Share{intake_.part, listing_checksum_}})))
+      return {};
     Result<> done;
     while (done && next_ < pieces_ && !intake_.streams.is_overdrawn()) done = take_next_span(*link);
     return done;
@@ -160,14 +162,17 @@ class Download {
 
 }  // namespace
 
-Result<Link> call(const Identity& self, Address peer, const Request& request, int stop) {
+Result<Link> call(const Identity& self, Address peer, const Envelope& envelope, int stop) {
   return Link::dial(self, peer, stop).and_then([&](Link link) {
-    return link.send(encode(request)).map([&] { return std::move(link); });
+    return link.send(encode(envelope)).map([&] { return std::move(link); });
   });
 }
 
-Result<Held> ask(const Identity& self, Address peer, const List& list, int stop) {
-  return call(self, peer, list, stop).and_then([](Link link) { return link.receive_as<Held>(); });
+Result<Held> ask(const Identity& self, Address peer, const std::string& world, const List& list,
+                 int stop) {
+  return call(self, peer, {world, list}, stop).and_then([](Link link) {
+    return link.receive_as<Held>();
+  });
 }
 
 Result<Checksum> send_folder(Link& link, const fs::path& folder, std::optional<Checksum> known) {

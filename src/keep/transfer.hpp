@@ -42,7 +42,8 @@ struct Deposit {
   Version left;            // no world up to this one can go on
   // It is from a running world, which has dropped the rank's older parts but for `committed`.
   bool is_running = false;
-  PSET_FIELDS(part, roles, committed, left, is_running)
+  uint64_t limit_bytes = 0;  // for one part of that world
+  PSET_FIELDS(part, roles, committed, left, is_running, limit_bytes)
 };
 
 // From a launcher that is receiving this part, and has a stream to spare. It goes on to order
@@ -54,6 +55,13 @@ struct Share {
 };
 
 using Request = std::variant<Put, Get, Message, List, Deposit, Share>;
+
+// Worlds count their versions and checkpoints alike, so a request means nothing without the name.
+struct Envelope {
+  std::string world;  // as in Settings
+  Request request;
+  PSET_FIELDS(world, request)
+};
 
 struct Demand {
   bool held = false;  // already
@@ -81,9 +89,10 @@ struct Receipt {
 };
 
 // `stop` is as for a Link.
-[[nodiscard]] Result<Link> call(const Identity& self, Address peer, const Request& request,
+[[nodiscard]] Result<Link> call(const Identity& self, Address peer, const Envelope& envelope,
                                 int stop);
-[[nodiscard]] Result<Held> ask(const Identity& self, Address peer, const List& list, int stop);
+[[nodiscard]] Result<Held> ask(const Identity& self, Address peer, const std::string& world,
+                               const List& list, int stop);
 
 // With `known`, files that have changed since it was taken are refused at both ends.
 [[nodiscard]] Result<Checksum> send_folder(Link& link, const std::filesystem::path& folder,
@@ -105,6 +114,7 @@ struct Intake {
   Streams& streams;
   // Whether files of that footprint would leave the node's ranks enough memory. It may be empty.
   std::function<bool(uint64_t footprint, uint64_t bytes_left)> spares_ranks;
+  std::string world;  // as in Envelope
 };
 
 struct Taken {

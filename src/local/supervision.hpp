@@ -60,7 +60,9 @@ struct Report {
   Runs finished;                    // as in Supervision; logged with the next stake or exit
   std::string fenced_set;           // the set of a launcher that has a --fence-command
   std::vector<std::string> worlds;  // to tell of, even if they have ended or left this node
-  PSET_FIELDS(number, job, stake, loss, exit, ranks, memo, finished, fenced_set, worlds)
+  bool only_flushes = false;        // as in Supervision
+  PSET_FIELDS(number, job, stake, loss, exit, ranks, memo, finished, fenced_set, worlds,
+              only_flushes)
 };
 
 // The unfenced nodes, for the one launcher that is to run its --fence-command. Empty for all

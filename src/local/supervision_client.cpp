@@ -25,6 +25,10 @@ void SupervisorLink::set_least_stake(Stake least) {
   set_stake(stake_);
 }
 
+void SupervisorLink::set_only_flushes(bool only) {
+  if (std::exchange(report_.only_flushes, only) != only) ask();
+}
+
 void SupervisorLink::owe_output(bool owes) {
   owes_output_ = owes;
   set_stake(stake_);

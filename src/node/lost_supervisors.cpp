@@ -11,8 +11,9 @@ std::vector<NodeId> LostSupervisors::find(Time now, const Directory& directory,
   (directory.job_status().awaited() - (voters - missing)).for_each([&](NodeId node) {
     Time& since = missing_since_.try_emplace(node, now).first->second;
     if (directory.held()) since = now;
-    if (!voters.test(node) || !may_hold_results(directory, node) || now - since >= kPatience)
-      lost.push_back(node);
+    const bool matters =
+        may_hold_results(directory, node) || directory.job_status().flushing().test(node);
+    if (!voters.test(node) || !matters || now - since >= kPatience) lost.push_back(node);
   });
   return lost;
 }

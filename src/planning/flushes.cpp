@@ -5,20 +5,20 @@
 namespace pset {
 namespace {
 
-Result<> check_running(Version world, const Directory& directory) {
-  const WorldState& logged = directory.world();
+Result<> check_running(Version world, const WorldRecord& record, const Directory& directory) {
+  const WorldState& logged = record.state;
   if (logged.current && logged.set.version == world && !directory.ended()) return {};
   return fail(PSET_SUPERSEDED, "that world is not running");
 }
 
-Change change_for(const FlushNote& note, const Rejection& rejection, const Directory& directory) {
-  const SetName& world = directory.world().set;
+Change change_for(const FlushNote& note, const Rejection& rejection, const WorldRecord& record) {
+  const SetName& world = record.state.set;
   std::string why = fmt::format("checkpoints from {} on are rejected", rejection.from.value_or(0));
   if (!rejection.reason.empty()) why += ": " + rejection.reason;
   why.resize(std::min(why.size(), kMaxReasonBytes));
   Change change{.note = WorldNote{world, RestartAsked{why, RestartCause::kRejection}},
                 .flush = note};
-  if (const std::optional<MemoryCheckpoint>& last = directory.in_memory();
+  if (const std::optional<MemoryCheckpoint>& last = record.in_memory;
       last && last->fate == MemoryCheckpoint::Fate::kCommitted &&
       last->id.number >= rejection.from) {
     change.in_memory = {world, last->id, last->ranks, MemoryCheckpoint::Fate::kLost,
@@ -30,23 +30,24 @@ Change change_for(const FlushNote& note, const Rejection& rejection, const Direc
 }  // namespace
 
 Result<Change> plan_flush_note(FlushNote note, const Directory& directory) {
-  const FlushState& state = directory.flush();
+  const WorldRecord& record = directory.world_table().meant_by(note.world);
+  const FlushState& state = record.flush;
   if (note.node.value >= kMaxNodes)
     return fail(PSET_BAD_ARGUMENT, "there is no node {}", note.node.value);
   auto* rejection = std::get_if<Rejection>(&note.what);
   const auto* chosen = std::get_if<ResumeChosen>(&note.what);
   Result<> fit;
-  if (chosen) fit = check_running(chosen->world, directory);
+  if (chosen) fit = check_running(chosen->world, record, directory);
   if (state.resume && std::holds_alternative<Resumed>(note.what))
-    fit = check_running(state.resume->chosen.world, directory);
+    fit = check_running(state.resume->chosen.world, record, directory);
   if (rejection) {
-    fit = check_running(rejection->world, directory);
+    fit = check_running(rejection->world, record, directory);
     if (!rejection->from) rejection->from = state.current;
     if (rejection->reason.size() > kMaxReasonBytes)
       fit = fail(PSET_BAD_ARGUMENT, "a reason has {} bytes at most", kMaxReasonBytes);
   }
   return fit.and_then([&] { return state.check(note); }).map([&] {
-    return rejection ? change_for(note, *rejection, directory) : Change{.flush = note};
+    return rejection ? change_for(note, *rejection, record) : Change{.flush = note};
   });
 }
 

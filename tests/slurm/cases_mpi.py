@@ -1,9 +1,11 @@
 """The script with --mpi."""
 
+import json
 import re
 import time
 
-from slurm_site import cut_off, power_off, reboot, set_down
+import pytest
+from slurm_site import cut_off, eventually, power_off, reboot, run, set_down
 
 
 def test_mpi_with_no_spare_left_is_requeued_and_resumes(submit, model):
@@ -15,6 +17,52 @@ def test_mpi_with_no_spare_left_is_requeued_and_resumes(submit, model):
     job.finish_model()
     assert "has had a vacant rank for 2s" in job.output()
     assert job.state(restarts=1).exists()
+
+
+# It counts to 5, and sleeps at 3 until the job has been requeued.
+COUNTER = """
+    echo "rank $PSET_WORLD_RANK goes on from ${PSET_KEPT-nothing} on $SLURMD_NODENAME"
+    [ ! "$PSET_KEPT" ] || state=$(cat $PSET_KEEP/last/state)
+    for step in $(seq $((PSET_KEPT + 1)) 5); do
+        state=$state$PSET_WORLD_RANK:$step,
+        echo $state >$PSET_KEEP/next/state
+        pset keep $step --wait $([ $step = 1 ] && echo disk || echo memory) >/dev/null || exit
+        [ $step != 3 ] || { echo rank $PSET_WORLD_RANK rests; exec sleep 600; }
+    done
+    echo result $state"""
+
+
+def submit_counter(submit, flags, **variables):
+    job = submit(flags, "job.sbatch", "--mpi", "three.toml", "--keep=1M", "--flush=kept",
+                 "--trust-wrapper", "--", "sh", "-c", COUNTER, tasks=1, **variables)
+    job.await_output("rests", 3)
+    return job
+
+
+def on_disk(job):
+    listed = json.loads(run("pset", "kept", "--in", job.folder / "kept/coupled", "--json"))
+    return [row["number"] for row in listed["on_disk"]]
+
+
+@pytest.mark.parametrize("cause", ["scontrol requeue", "no spare"])
+def test_a_requeued_job_goes_on_from_the_last_commit(submit, cause):
+    job = submit_counter(submit, "-N 3 -w nid001", PSET_STALL="2s")
+    assert on_disk(job) == [1]
+    if cause == "no spare":
+        set_down(job.await_output(r"rank 1 goes on from nothing on (nid\d+)"))
+    else:
+        run("scontrol", "requeue", job.id)
+    assert job.exit_status() == 0 and job.restarts() == 1
+    assert re.findall(r"rank 1 goes on from (\w+)", job.output()) == ["nothing", "3"]
+    assert sorted(re.findall(r"result (\S+)", job.output())) == [
+        "".join(f"{rank}:{step}," for step in range(1, 6)) for rank in range(3)]
+    assert on_disk(job)[0] == 5
+
+
+def test_each_commit_is_flushed_in_the_allocations_last_minute(submit):
+    job = submit_counter(submit, "-N 3 -w nid001 --time 1")
+    eventually(lambda: on_disk(job)[0] == 3)
+    assert run("squeue", "--noheader", "--jobs", job.id, "--format", "%T") == "RUNNING"
 
 
 def test_a_connection_of_srun_that_breaks_costs_no_job(keepalive, submit, model):

@@ -48,13 +48,22 @@ std::string render_kept(const Json& kept) {
   return text + (text.empty() ? "" : "\n") + table(rows, keys);
 }
 
-// Unless the job has ended, it is no older than this call.
-admin::Status fresh_status(const Daemon& daemon) {
+// The status of the world that the user has named. Unless the job has ended, it is no older than
+// this call. `world` becomes the name by which to ask again, which is empty if none is declared.
+admin::Status fresh_status(const Daemon& daemon, std::string& world) {
   if (!daemon.status.ended && !daemon.status.ending) std::ignore = Observer(daemon).latest();
-  return must(admin::call(daemon.dir, admin::GetStatus{}));
+  const admin::Status all =
+      must(admin::call(daemon.dir, admin::GetStatus{.world = world, .worlds = world.empty()}));
+  if (!world.empty() && all.worlds.empty())
+    throw Failure(PSET_NOT_FOUND, "the job has no world {:?}", world);
+  if (all.declares_worlds && all.worlds.size() != 1)
+    throw Failure(PSET_BAD_ARGUMENT, "name one of the job's worlds; pset worlds lists them");
+  world = all.declares_worlds ? all.worlds[0].name() : "";
+  return must(admin::call(daemon.dir, admin::GetStatus{.world = world}));
 }
 
 struct KeptOptions {
+  std::string world;
   std::string in;
   bool verify = false;
 };
@@ -70,7 +79,8 @@ int list_folder(const Context& context, const KeptOptions& options) {
 
 int kept(const Context& context, const KeptOptions& options) {
   if (!options.in.empty()) return list_folder(context, options);
-  const admin::Status status = fresh_status(find_job(context.dir));
+  std::string world = options.world;
+  const admin::Status status = fresh_status(find_job(context.dir), world);
   const FlushState& disk = status.flush;
   Json result{{"committed", nullptr},
               {"flushed", nullptr},
@@ -93,28 +103,37 @@ int kept(const Context& context, const KeptOptions& options) {
   return kExitOk;
 }
 
-void require_flush(const FlushState& disk) {
+void require_flush(const FlushState& disk, const std::string& world) {
   if (disk.terms) return;
+  if (!world.empty()) throw Failure(PSET_CONFLICT, "{} has not started with --flush", world);
   throw Failure(PSET_CONFLICT, "no world of this job has started with --flush");
 }
 
 // A command that waits goes on through an election, and ends with the job.
-admin::Status next_status(const Daemon& daemon, const admin::Status& last) {
+admin::Status next_status(const Daemon& daemon, const std::string& world,
+                          const admin::Status& last) {
   if (last.ended) throw Failure(PSET_ENDED, "the job has ended; see pset kept --in");
   std::this_thread::sleep_for(kPollInterval);
-  return must(admin::call(daemon.dir, admin::GetStatus{}));
+  return must(admin::call(daemon.dir, admin::GetStatus{.world = world}));
 }
 
-int flush_now(const Context& context, const NoOptions& /*none*/) {
+struct FlushOptions {
+  std::string world;
+};
+
+int flush_now(const Context& context, const FlushOptions& options) {
   const Daemon daemon = find_job(context.dir);
-  admin::Status status = fresh_status(daemon);
-  require_flush(status.flush);
+  std::string world = options.world;
+  admin::Status status = fresh_status(daemon, world);
+  require_flush(status.flush, world);
   const uint64_t since = status.flush.serial;
   const CheckpointId wanted = status.flush.unflushed.value_or(KeptCommit()).id;
-  for (; !must(status.flush.has_flushed(wanted, since)); status = next_status(daemon, status)) {
+  for (; !must(status.flush.has_flushed(wanted, since));
+       status = next_status(daemon, world, status)) {
     if (status.flush.open || status.flush.is_resuming()) continue;
-    const FlushNote note{status.flush.serial,
-                         FlushBegun{Occasion::kRoutine, launch::random_name().substr(0, 8)}};
+    const FlushNote note{.serial = status.flush.serial,
+                         .what = FlushBegun{Occasion::kRoutine, launch::random_name().substr(0, 8)},
+                         .world = world};
     const Result<admin::Status> begun = admin::call(daemon.dir, admin::Submit{note});
     if (!begun && begun.error().status == PSET_NO_QUORUM) throw Failure(begun.error());
   }
@@ -126,6 +145,7 @@ int flush_now(const Context& context, const NoOptions& /*none*/) {
 }
 
 struct RejectOptions {
+  std::string world;
   std::string in;
   std::optional<int64_t> from;
   bool starts_over = false;
@@ -135,12 +155,17 @@ struct RejectOptions {
 // Gives the number from which the world goes on.
 std::optional<int64_t> reject_in_job(const Context& context, const RejectOptions& options) {
   const Daemon daemon = find_job(context.dir);
-  admin::Status status = fresh_status(daemon);
-  require_flush(status.flush);
+  std::string world = options.world;
+  admin::Status status = fresh_status(daemon, world);
+  require_flush(status.flush, world);
   const Rejection rejection{status.world.set.version, options.from, options.starts_over, false,
                             options.reason};
-  status = must(call_patiently(daemon.dir, admin::Submit{FlushNote{.what = rejection}}));
-  while (status.flush.is_rejecting) status = next_status(daemon, status);
+  const FlushNote note{.what = rejection, .world = world};
+  status = must(call_patiently(daemon.dir, admin::Submit{.action = note, .world = world}));
+  for (; status.flush.is_rejecting; status = next_status(daemon, world, status)) {
+    if (!world.empty() && status.worlds.at(0).end)
+      throw Failure(PSET_ENDED, "{} has ended; see pset reject --in", world);
+  }
   const std::optional<Resume>& resume = status.flush.resume;
   if (!resume || resume->chosen.world <= rejection.world) return status.flush.current;
   return resume->candidate() ? std::optional(resume->candidate()->number) : std::nullopt;
@@ -201,18 +226,26 @@ CLI::Option* add_in(CLI::App& app, std::string& path) {
   return add_folder(app, "--in", path, "A world's folder on disk: DIR/WORLD, for --flush DIR");
 }
 
+CLI::Option* add_world(CLI::App& app, std::string& name) {
+  return app.add_option("WORLD", name, "Which one, if the job has several")->check(refuse_empty);
+}
+
 }  // namespace
 
 void add_kept(Commands& commands) {
   auto listing = commands.add("kept", "Show the committed checkpoint and the flushed ones", kept);
   CLI::Option* in = add_in(listing.app, listing.options.in);
+  add_world(listing.app, listing.options.world)->excludes(in);
   listing.app.add_flag("--verify", listing.options.verify, "Read and check every byte")->needs(in);
 
-  commands.add("flush", "Flush the last committed checkpoint now, and wait for it", flush_now);
+  auto flushing =
+      commands.add("flush", "Flush the last committed checkpoint now, and wait for it", flush_now);
+  add_world(flushing.app, flushing.options.world);
 
   auto rejecting =
       commands.add("reject", "Give up checkpoints, and go back to an earlier one", reject);
   in = add_in(rejecting.app, rejecting.options.in);
+  add_world(rejecting.app, rejecting.options.world)->excludes(in);
   rejecting.app.add_option("--from", rejecting.options.from, "The first to give up [the last]");
   rejecting.app.add_flag("--start-over", rejecting.options.starts_over, "Even if none is left");
   rejecting.app.add_option("--reason", rejecting.options.reason, "For the log")->excludes(in);

@@ -149,7 +149,8 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.frozen_limit = status.settings.process_timeout;
   plan.patience = options.patience;
   plan.shared_file = options.shared_file;
-  if (flags.keep_bytes != 0) {
+  const auto keeps = [](const WorldTerms& world) { return world.limits.keep.value_or(0) > 0; };
+  if (flags.keep_bytes != 0 || std::ranges::any_of(layout.worlds, keeps)) {
     plan.keep = {flags.keep_bytes, context.dir,
                  must(find_job_note(context.dir).and_then(launch::identity_in)), status.host.rack};
   }

@@ -421,6 +421,11 @@ std::vector<Event> Replay::explain(const Change& change) const {
   }
   const StatusChange status = change.status.value_or(StatusChange());
   if (!status.exits.empty()) note(EventKind::kExit, explain_exits(status.exits), kCoordinator);
+  if (status.stake && status.stake->only_flushes) {
+    note(EventKind::kValue,
+         fmt::format("node {} has its results, and only flushes", status.stake->node.value),
+         kLauncher);
+  }
   if (status.loss) note(EventKind::kLoss, status.loss->reason, kCoordinator);
   if (status.provisional && !status.conclusion)
     note(EventKind::kExit, "the job was ended, and waits for its processes", author_of(change));

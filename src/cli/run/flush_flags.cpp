@@ -44,8 +44,7 @@ std::vector<std::string> FlushFlags::words() const {
 std::optional<flush::Settings> FlushFlags::settings(const launch::Plan& plan) const {
   if (folder.empty()) return std::nullopt;
   flush::Settings settings{options, plan.dir, flush_helper()};
-  settings.options.folder = absolute_folder(folder) / plan.set;
-  settings.options.terms.max_rejections = plan.policy.max_crashes;
+  settings.options.folder = absolute_folder(folder);
   for (const launch::Program& program : plan.programs) settings.programs.push_back(program.set);
   return settings;
 }

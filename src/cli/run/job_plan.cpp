@@ -1,5 +1,7 @@
 #include "cli/run/job_plan.hpp"
 
+#include <charconv>
+#include <ctime>
 #include <future>
 
 #include "base/arp.hpp"
@@ -10,6 +12,29 @@
 #include "layout_file/layout_file.hpp"
 
 namespace pset::cli {
+namespace {
+
+// Seconds since 1970, from such a number or from a local time as Slurm prints it.
+int64_t parse_end_time(const std::string& text) {
+  constexpr int64_t kDay = 86'400;
+  constexpr int64_t kFurthest = 3'650 * kDay;
+  int64_t seconds = 0;
+  const char* end = text.data() + text.size();
+  std::tm local{.tm_isdst = -1};
+  if (strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &local) == end) {
+    seconds = std::mktime(&local);
+  } else if (std::from_chars(text.data(), end, seconds).ptr != end) {
+    seconds = 0;
+  }
+  const int64_t now = std::time(nullptr);
+  if (seconds >= now - kDay && seconds <= now + kFurthest) return seconds;
+  throw Failure(PSET_BAD_ARGUMENT,
+                "--ends-at needs a time to come, as 2030-01-31T18:00:00 or in seconds since 1970, "
+                "and not {:?}",
+                text);
+}
+
+}  // namespace
 
 void JobPlan::add_flags(CLI::App& app) {
   app.add_option("--layout", layout_file, "The job's first sets, in TOML")
@@ -34,6 +59,9 @@ void JobPlan::add_flags(CLI::App& app) {
   add_duration(app, "--burst-quiet", settings.burst_quiet, "Quiet that ends a burst of deaths");
   add_duration(app, "--retire-after", settings.retire_after,
                "Silence after which a node is retired, if another has joined");
+  app.add_option("--ends-at", ends_at,
+                 "When the allocation ends, so that --flush gets the last checkpoints to disk")
+      ->type_name("DATE");
   app.add_option("--fanout", settings.fanout, "Children of each relay")->capture_default_str();
   add_duration(app, "--wait", wait, "How long to wait for all daemons; then a majority will do");
 }
@@ -45,6 +73,7 @@ admin::Init JobPlan::request() const {
     init.settings.election_timeout = Settings::usual_election_timeout(settings.node_timeout);
   }
   if (has_arp_wait) init.settings.arp_wait = arp_wait;
+  if (ends_at) init.settings.ends_at = parse_end_time(*ends_at);
   must(init.settings.check());
   if (const Duration longest = Settings::longest_election_timeout(settings.node_timeout);
       init.settings.election_timeout > longest) {

@@ -15,6 +15,7 @@ struct JobPlan {
   bool has_election_timeout = false;  // if not, that follows the node timeout
   Duration arp_wait{};
   bool has_arp_wait = false;  // if not, the daemon chooses
+  std::optional<std::string> ends_at;
   Duration wait = std::chrono::seconds(60);
 
   void add_flags(CLI::App& app);

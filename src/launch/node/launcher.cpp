@@ -37,7 +37,11 @@ class Launcher {
         signals_(signals),
         output_(output),
         supervision_(supervision),
-        services_{scratch, input, supervision, bystander_, fence_command_, job_, pool_} {}
+        keeper_(plan.keep
+                    ? std::make_unique<NodeKeeper>(plan, scratch.make_lasting_folder(), output)
+                    : nullptr),
+        services_{scratch,        input, supervision, bystander_,
+                  fence_command_, job_,  pool_,       keeper_.get()} {}
 
   // As processes were told, if the job has ended.
   [[nodiscard]] std::optional<int> ended_with() const { return ended_with_; }
@@ -49,7 +53,10 @@ class Launcher {
     if (const Result<> opened = open(); !opened) return tl::unexpected(opened.error());
     while (true) {
       const bool acted = take_turn();
-      if (quit_ && runners_.empty()) return *quit_;
+      if (quit_ && runners_.empty() && !(keeper_ && keeper_->holds_up_exit())) {
+        supervision_.set_least_stake(Stake::kNone);
+        return *quit_;
+      }
       if (std::exchange(suspending_, false)) suspend();
       if (!acted) wait();
     }
@@ -75,6 +82,7 @@ class Launcher {
     const bool held = is_held();
     pool_.show_life();
     if (takes_part()) serve_node(held);
+    if (keeper_) keeper_->serve(current_time());
     const Time start_until = current_time() + kTimeToStartRanks;
     for (const auto& [name, runner] : runners_) runner->gather(start_until);
     if (takes_part()) look_for_damage();
@@ -138,6 +146,8 @@ class Launcher {
     for (const Event& event : std::exchange(events_, {})) {
       if (const auto* ended = std::get_if<JobEnded>(&event); ended && !quit_)
         ended_with_ = ended->status;
+      const auto* signalled = std::get_if<Signalled>(&event);
+      if (keeper_ && quit_ && signalled && signalled->signal == SIGINT) keeper_->interrupt();
     }
     for (const auto& [name, runner] : runners_) {
       if (runner->step() != Step::kRunning && !quit_) quit_ = runner->quit();
@@ -146,7 +156,7 @@ class Launcher {
 
   // The slots stay members until every world's ranks have saved their state.
   bool see_runners_out() {
-    bool acted = false;
+    bool acted = serve_keepers_exit();
     if (quit_ && !has_runner_before(Step::kAwaitsNode) && !std::exchange(has_left_, true)) {
       leave_job(*quit_);
       acted = true;
@@ -158,6 +168,18 @@ class Launcher {
       next = runner.step() == Step::kDone ? runners_.erase(next) : std::next(next);
     }
     return acted;
+  }
+
+  // True once it has done.
+  bool serve_keepers_exit() {
+    if (!keeper_ || !quit_) return false;
+    keeper_->begin_exit(supervision_);
+    if (!has_left_ || has_runner_before(Step::kFlushing) || !keeper_->holds_up_exit()) return false;
+    const bool are_results_safe =
+        plan_.flush && supervision_.notice().ended &&
+        std::ranges::all_of(runners_, [](const auto& one) { return one.second->report_results(); });
+    keeper_->serve_exit(supervision_, quit_->job_over, are_results_safe);
+    return !keeper_->holds_up_exit();
   }
 
   void leave_job(const Quit& quit) {
@@ -220,6 +242,7 @@ class Launcher {
   Bystander bystander_;
   JobObserver job_{plan_, events_};
   SlotPool pool_{plan_, job_};
+  const std::unique_ptr<NodeKeeper> keeper_;
   const NodeServices services_;
   std::map<std::string, std::unique_ptr<WorldRunner>> runners_;  // by the world's name
   World only_world_;

@@ -1,6 +1,8 @@
 #include "launch/world/memory_checkpoints.hpp"
 
 #include <sys/stat.h>
+
+#include "flush/service.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::launch {
@@ -13,10 +15,15 @@ constexpr int kBadInput = 2;
 constexpr const char* kFlushDiffers =
     "the launchers differ in --flush; give the same folder to all of them, or to none";
 
-keep::Cast cast_of(const World& world) {
+// A role has its program's position among the node's, so that any node can give its name.
+keep::Cast cast_of(const World& world, const Plan& own, const Plan& node) {
   const SetPointer set = world.view.find(world.set.name);
   std::map<uint32_t, uint32_t> programs;
-  for (const LocalRank& rank : world.local) programs[rank.rank] = rank.program;
+  for (const LocalRank& rank : world.local) {
+    programs[rank.rank] =
+        std::ranges::find(node.programs, own.programs.at(rank.program).set, &Program::set) -
+        node.programs.begin();
+  }
   const auto role_in = [=](const View& view, uint32_t rank) {
     return keep::role_in(view, set->members.at(rank), programs.at(rank));
   };
@@ -32,36 +39,84 @@ keep::Settings settings_of(const Plan& plan) {
   return settings;
 }
 
+keep::KeptWorld::MakeDisk disk_maker(const Plan& plan) {
+  if (!plan.flush) return {};
+  return [all = *plan.flush, only = plan.set](keep::Store& store) {
+    flush::Settings own = all;
+    own.options.folder =
+        std::filesystem::path(all.options.folder) / (store.world().empty() ? only : store.world());
+    return std::make_unique<flush::Service>(std::move(own), store);
+  };
+}
+
 }  // namespace
 
-Keeper::Keeper(const Plan& plan, std::filesystem::path root, Output& output,
-               std::deque<Event>& events)
+NodeKeeper::NodeKeeper(const Plan& plan, std::filesystem::path root, Output& output)
     : plan_(plan),
       root_(std::move(root)),
       output_(output),
+      service_(settings_of(plan), root_, plan.slots, plan.many_worlds, disk_maker(plan)),
+      opened_(service_.open()) {}
+
+void NodeKeeper::serve(Time now) {
+  for (const std::string& line : service_.serve(now)) output_.say(line);
+}
+
+void NodeKeeper::begin_exit(SupervisorLink& link) {
+  if (exit_ != Exit::kNone) return;
+  exit_ = Exit::kDue;
+  if (plan_.flush) link.set_least_stake(Stake::kRanks);
+}
+
+void NodeKeeper::serve_exit(SupervisorLink& link, bool job_over, bool are_results_safe) {
+  const Time now = current_time();
+  if (exit_ == Exit::kDue) {
+    exit_ = Exit::kHandingOver;
+    hands_over_until_ = job_over || has_job_ended() ? now : now + plan_.policy.grace;
+  }
+  if (exit_ == Exit::kHandingOver) {
+    if (!is_interrupted_ && now < hands_over_until_ && service_.holds_last_copy()) return;
+    service_.note_leaving();
+    exit_ = Exit::kFlushing;
+  }
+  if (exit_ != Exit::kFlushing) return;
+  // The flush needs a log that answers.
+  if (!is_interrupted_ && service_.owes_flush() && !link.notice().concluded &&
+      link.out_of_touch_for() < kLongestOutage) {
+    return link.set_only_flushes(are_results_safe && link.notice().ended);
+  }
+  serve(now);
+  exit_ = Exit::kDone;
+}
+
+Keeper::Keeper(NodeKeeper& node, const Plan& plan, Output& output, std::deque<Event>& events)
+    : node_(node),
+      plan_(plan),
+      output_(output),
       events_(events),
-      service_(settings_of(plan), root_, plan.slots),
+      kept_(node.service_.open_world(plan.set)),
       terms_(
           flush::checksum_of(plan.flush ? plan.flush->options.folder : "").substr(0, kTermsBytes)) {
-  if (plan.flush) flush_ = &service_.add_disk<flush::Service>(*plan.flush);
-  if (const Result<> opened = service_.open(); !opened)
-    events_.emplace_back(Unfit{opened.error().message});
+  if (!node.opened()) events_.emplace_back(Unfit{node.opened().error().message});
 }
 
 Result<> Keeper::begin(const World& world) {
   // They are there already, unless this is the first world or /dev/shm has been emptied.
-  for (const std::filesystem::path& folder : {root_, root_ / "node"}) mkdir(folder.c_str(), 0700);
+  const std::filesystem::path& root = kept_->store().root();
+  for (const std::filesystem::path& folder : {node_.root_, root, root / "node"})
+    mkdir(folder.c_str(), 0700);
   if (world.in_place) return {};  // a block, whose ranks have no place in the set yet
   if (plan_.in_place) {
     Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, ~world.stamp, true});
     if (!fence) return tl::unexpected(fence.error());
     fence_ = *std::move(fence);
   }
-  keep::Cast cast = cast_of(world);
+  keep::Cast cast = cast_of(world, plan_, node_.plan_);
   cast.is_last_chance = world.is_last_chance;
-  world_ = world.set.version;
-  if (flush_) flush_->begin(world_, cast.at_start);
-  return service_.begin(world.set, world.size(), std::move(cast));
+  cast.limit_bytes = settings_of(plan_).limit_bytes;
+  cast.max_rejections = plan_.policy.max_crashes;
+  world_ = world.set;
+  return kept_->begin(world.set, world.size(), std::move(cast));
 }
 
 void Keeper::gathered(std::vector<std::string_view> parts) {
@@ -76,19 +131,17 @@ void Keeper::gathered(std::vector<std::string_view> parts) {
     }
     part.remove_prefix(terms_.size());
   }
-  service_.gathered(parts);
+  kept_->gathered(parts);
 }
 
 void Keeper::watch(Poller& poller) {
-  poller.add(service_.descriptor(), [] {});
+  poller.add(kept_->descriptor(), [] {});
   if (fence_) poller.add(fence_->descriptor(), [this] { serve_fence(); });
 }
 
 std::optional<std::string> Keeper::serve(Time now) {
-  keep::News news = service_.take_news(now);
+  keep::News news = kept_->take_news(now);
   for (const std::string& line : news.lines) output_.say(line);
-  for (const std::string& line : flush_ ? flush_->take_lines() : std::vector<std::string>())
-    output_.say(line);
   if (news.give) news.give->insert(0, terms_);
   if (news.committed) events_.emplace_back(CheckpointKept{});
   if (!news.failure.empty()) events_.emplace_back(Unfit{news.failure});
@@ -98,26 +151,40 @@ std::optional<std::string> Keeper::serve(Time now) {
   return std::nullopt;
 }
 
-bool Keeper::owes_flush(const SupervisorLink& link) {
-  return flush_ && flush_->is_awaited() && !link.notice().concluded &&
-         link.out_of_touch_for() < kLongestOutage;
+// The log takes no commit of a world that has ended by itself.
+bool Keeper::is_settling(const SupervisorLink& link) {
+  const supervision::WorldNews* news = link.notice().find(plan_.set);
+  return !(news && news->end) && kept_->is_settling();
 }
 
 void Keeper::say_farewell() {
-  for (const std::string& line : service_.farewell()) output_.say(line);
+  for (const std::string& line : kept_->farewell()) output_.say(line);
+}
+
+std::optional<End> Keeper::lost_seal(const SetName& attempt) {
+  const std::optional<int64_t> number = plan_.flush ? kept_->uncommitted(attempt) : std::nullopt;
+  if (!number) return std::nullopt;
+  return End{
+      kResultsLost,
+      fmt::format("the last checkpoint, {}, was not committed, so it has not reached the disk",
+                  *number),
+      true};
 }
 
 void Keeper::report_lost_seal(SupervisorLink& link) {
-  if (!flush_) return;
+  if (!plan_.flush) return;
   link.serve(current_time());
-  // An operator's end may come at any moment, so also when only some ranks have sealed.
-  const std::optional<End>& ended = link.notice().ended;
+  // An operator's end may come at any moment, so also when only some ranks have sealed. So may the
+  // job's end, for one of many worlds.
+  const supervision::WorldNews* news = link.notice().find(plan_.set);
+  const std::optional<End>& ended = news ? news->end : link.notice().ended;
   if (!ended || ended->status != 0 || !ended->by_program) return;
-  if (const std::optional<int64_t> number = service_.uncommitted(link.notice().world.set)) {
-    link.note_loss({kResultsLost, fmt::format("the last checkpoint, {}, was not committed, so it "
-                                              "has not reached the disk",
-                                              *number)});
-  }
+  if (const std::optional<End> loss = lost_seal(link.notice().state_of(plan_.set).set))
+    link.note_loss({loss->status, news ? plan_.set + ": " + loss->reason : loss->reason});
+}
+
+End Keeper::amend(const End& end) {
+  return end.status == 0 ? lost_seal(world_).value_or(end) : end;
 }
 
 void Keeper::serve_fence() {
@@ -135,11 +202,10 @@ void Keeper::serve_fence() {
 
 Variables Keeper::variables_for(uint32_t rank) const {
   Variables variables = plan_.in_place
-                            ? Variables{{"PSET_KEEP", root_ / fmt::format("rank.{}", rank)}}
-                            : service_.variables_for(rank);
-  variables["PSET_KEEP_NODE"] = root_ / "node";
-  if (const auto rejected =
-          flush_ && !plan_.in_place ? flush_->rejected_before(world_) : std::nullopt)
+                            ? Variables{{"PSET_KEEP", node_.root_ / fmt::format("rank.{}", rank)}}
+                            : kept_->variables_for(rank);
+  variables["PSET_KEEP_NODE"] = kept_->store().root() / "node";
+  if (const auto rejected = plan_.in_place ? std::nullopt : kept_->rejected())
     variables["PSET_REJECTED"] = std::to_string(*rejected);
   return variables;
 }

@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "fence/client.hpp"
-#include "flush/service.hpp"
 #include "keep/service.hpp"
 #include "launch/policy/options.hpp"
 #include "launch/stdio/output.hpp"
@@ -13,14 +12,56 @@
 
 namespace pset::launch {
 
+// One for each launcher, since copies outlast a world's stay on the node, and spares hold them too.
+class NodeKeeper {
+ public:
+  // `root` is as for keep::Service. `output` is the node's own.
+  NodeKeeper(const Plan& plan, std::filesystem::path root, Output& output);
+
+  // Why it could not begin to listen, if so.
+  [[nodiscard]] const Result<>& opened() const { return opened_; }
+  // Call it about ten times a second.
+  void serve(Time now);
+
+  // It asks the daemon, and is false if that does not answer.
+  [[nodiscard]] bool has_job_ended() const { return service_.has_job_ended(); }
+
+  // The launcher is leaving. From now on the job's status waits for its part in the last flush.
+  void begin_exit(SupervisorLink& link);
+  // Call it again and again, once the slots have left and the last seals are settled. It hands
+  // copies on, and flushes. `are_results_safe` if the launcher stays for nothing else.
+  void serve_exit(SupervisorLink& link, bool job_over, bool are_results_safe);
+  // The user wants the launcher gone at once.
+  void interrupt() { is_interrupted_ = true; }
+  // From begin_exit() until serve_exit() has done its work.
+  [[nodiscard]] bool holds_up_exit() const { return exit_ != Exit::kNone && exit_ != Exit::kDone; }
+
+ private:
+  friend class Keeper;
+  enum class Exit : uint8_t { kNone, kDue, kHandingOver, kFlushing, kDone };
+
+  const Plan& plan_;
+  const std::filesystem::path root_;
+  Output& output_;
+  keep::Service service_;
+  const Result<> opened_;
+  Exit exit_ = Exit::kNone;
+  Time hands_over_until_;
+  bool is_interrupted_ = false;
+};
+
+// One world's checkpoints, while it has ranks on this node.
 class Keeper {
  public:
-  // `root` is as for keep::Service.
-  Keeper(const Plan& plan, std::filesystem::path root, Output& output, std::deque<Event>& events);
+  // `plan` and `output` are the world's own.
+  Keeper(NodeKeeper& node, const Plan& plan, Output& output, std::deque<Event>& events);
+  Keeper(const Keeper&) = delete;
+  Keeper& operator=(const Keeper&) = delete;
+  ~Keeper() { kept_->release(); }
 
   // Before a world's ranks start. In place, also for each version once they have met on it.
   [[nodiscard]] Result<> begin(const World& world);
-  void end() { service_.end(); }
+  void end() { kept_->end(); }
 
   void watch(Poller& poller);
   // Returns what to give to the ranks' fence, whose result goes to gathered(). In place the PMIx
@@ -29,36 +70,34 @@ class Keeper {
   void gathered(std::vector<std::string_view> parts);
 
   // Whether ranks may start.
-  [[nodiscard]] bool is_ready() const { return plan_.in_place || service_.is_ready(); }
+  [[nodiscard]] bool is_ready() const { return plan_.in_place || kept_->is_ready(); }
   // The ranks wait for their files, in place too.
-  [[nodiscard]] bool is_restoring() const { return !service_.is_ready(); }
+  [[nodiscard]] bool is_restoring() const { return !kept_->is_ready(); }
   [[nodiscard]] Variables variables_for(uint32_t rank) const;
 
-  // What a launcher that leaves stays for: see keep::Service.
-  [[nodiscard]] std::optional<int64_t> unsettled() const { return service_.unsettled(); }
-  [[nodiscard]] bool awaits_commit(uint32_t rank) const { return service_.awaits_commit(rank); }
-  [[nodiscard]] bool has_job_ended() const { return service_.has_job_ended(); }
-  [[nodiscard]] bool is_settling() { return service_.is_settling(); }
-  [[nodiscard]] bool holds_last_copy() { return service_.holds_last_copy(); }
-  // As flush::Service::is_awaited(), for as long as the log can be expected to answer.
-  [[nodiscard]] bool owes_flush(const SupervisorLink& link);
+  // What the world's end waits for: see keep::KeptWorld.
+  [[nodiscard]] std::optional<int64_t> unsettled() const { return kept_->unsettled(); }
+  [[nodiscard]] bool awaits_commit(uint32_t rank) const { return kept_->awaits_commit(rank); }
+  [[nodiscard]] bool is_settling(const SupervisorLink& link);
 
   // Says which checkpoint goes with the job.
   void say_farewell();
   // With --flush, a program that has finished gets no 0 unless its last seal was committed.
   void report_lost_seal(SupervisorLink& link);
+  // The same for a world that ends by itself: gives the end to be logged in place of that one.
+  [[nodiscard]] End amend(const End& end);
 
  private:
   void serve_fence();
+  [[nodiscard]] std::optional<End> lost_seal(const SetName& attempt);
 
+  NodeKeeper& node_;
   const Plan& plan_;
-  std::filesystem::path root_;
   Output& output_;
   std::deque<Event>& events_;
-  keep::Service service_;
-  flush::Service* flush_ = nullptr;  // with --flush
+  const std::shared_ptr<keep::KeptWorld> kept_;
   const std::string terms_;  // a digest of --flush, which all launchers of a world must agree on
-  Version world_;
+  SetName world_;            // the last attempt that has begun
   std::optional<fence::Client> fence_;
 };
 

@@ -31,7 +31,7 @@ uint32_t reader_in(const World& world, const Plan& plan) {
 }  // namespace
 
 Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource& input,
-           Leavers& leavers, std::deque<Event>& events)
+           Leavers& leavers, std::deque<Event>& events, NodeKeeper* node_keeper)
     : plan_(plan),
       scratch_(scratch),
       output_(output),
@@ -40,8 +40,8 @@ Crew::Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource
       events_(events),
       timer_(kLookInterval),
       pmix_library_(modern_pmix_of(plan.programs)) {
-  if (plan.keep)
-    keep_ = std::make_unique<Keeper>(plan, scratch.make_lasting_folder(), output, events);
+  if (node_keeper && plan.keep && plan.keep->limit_bytes > 0)
+    keep_ = std::make_unique<Keeper>(*node_keeper, plan, output, events);
   tidy();
 }
 

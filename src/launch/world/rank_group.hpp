@@ -22,7 +22,7 @@ namespace pset::launch {
 class Crew {
  public:
   Crew(const Plan& plan, Scratch& scratch, Output& output, const InputSource& input,
-       Leavers& leavers, std::deque<Event>& events);
+       Leavers& leavers, std::deque<Event>& events, NodeKeeper* node_keeper);
 
   // `world` must stay as it is until RanksGone, which always follows. No rank starts before
   // release(). `last_status` is that of StartRanks.

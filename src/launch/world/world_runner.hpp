@@ -26,6 +26,7 @@ struct NodeServices {
   const FenceCommand& fence_command;
   JobObserver& job;
   SlotPool& pool;
+  NodeKeeper* keeper = nullptr;  // if any world may keep checkpoints in memory
 };
 
 class WorldRunner {
@@ -36,7 +37,7 @@ class WorldRunner {
     kSaving,      // the Machine has quit, and other nodes' ranks may be saving their state
     kAwaitsNode,  // until leave_world() and go_on()
     kSettling,    // the last checkpoint in memory
-    kFlushing,
+    kFlushing,    // while the node is leaving, and its keeper has work
     kAwaitsLeavers,
     kDone
   };
@@ -79,6 +80,8 @@ class WorldRunner {
   void leave_world() { membership_->leave(); }
   // Ends kAwaitsNode.
   void go_on();
+  // In kFlushing: reports all that bears on the job's status. False if more may yet come.
+  [[nodiscard]] bool report_results();
 
  private:
   // world_runner.cpp has these.
@@ -116,7 +119,7 @@ class WorldRunner {
   std::deque<Event> events_;
   Machine machine_{plan_.policy};
   Leavers leavers_{plan_, node_.scratch, supervision_};
-  Crew crew_{plan_, node_.scratch, output_, node_.input, leavers_, events_};
+  Crew crew_{plan_, node_.scratch, output_, node_.input, leavers_, events_, node_.keeper};
   Gate gate_{plan_, node_.scratch, output_, events_};
   World rebuilt_;  // in place, the last that our ranks have met on
   std::optional<Watchdog> watchdog_;

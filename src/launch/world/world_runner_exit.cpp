@@ -12,7 +12,6 @@ void WorldRunner::begin_exit(Quit quit) {
   step_ = Step::kSaving;
   stays_until_ = current_time() + plan_.policy.grace;
   if (!crew_.doubt().empty()) supervision_.note_loss({kResultsLost, std::string(crew_.doubt())});
-  stake_on_flush(Stake::kRanks);
   if (!quit.orderly) return;
   joint_exit_.note_ranks_gone();
   // A wrapper that has died of the signal gave its rank another status.
@@ -40,10 +39,9 @@ bool WorldRunner::must_stay() {
       return has_time && quit_.orderly && !quit_.job_over && !supervision_.notice().ended &&
              ((keeper && keeper->unsettled() && logged().current) || may_others_be_saving());
     case Step::kSettling:
-      return has_time && keeper &&
-             (quit_.job_over ? keeper->is_settling() : keeper->holds_last_copy());
+      return has_time && keeper && quit_.job_over && keeper->is_settling(supervision_);
     case Step::kFlushing:
-      return !is_interrupted_ && keeper && keeper->owes_flush(supervision_);
+      return node_.keeper && node_.keeper->holds_up_exit();
     case Step::kAwaitsLeavers:
       return !leavers_.empty();
     default:
@@ -54,8 +52,7 @@ bool WorldRunner::must_stay() {
 void WorldRunner::go_on() {
   PSET_ASSERT(step_ == Step::kAwaitsNode);
   // The signal that pset run sends at the job's end may have come before our news of that end.
-  if (const Keeper* keeper = crew_.keeper(); keeper && !quit_.job_over)
-    quit_.job_over = keeper->has_job_ended();
+  if (node_.keeper && !quit_.job_over) quit_.job_over = node_.keeper->has_job_ended();
   stays_until_ = current_time() + plan_.policy.grace;
   step_ = Step::kSettling;
 }
@@ -67,11 +64,17 @@ void WorldRunner::take_next_step() {
     std::ignore = keeper->serve(current_time());
     if (quit_.job_over) keeper->say_farewell();
     keeper->report_lost_seal(supervision_);
-    stake_on_flush(Stake::kNone);
   }
   supervision_.serve(current_time());
   if (quit_.orderly) report_ranks_cut_short();
   if (quit_.job_over || supervision_.notice().ended) crew_.spare_detached();
+}
+
+bool WorldRunner::report_results() {
+  if (Keeper* keeper = crew_.keeper()) keeper->report_lost_seal(supervision_);
+  if (quit_.orderly) report_ranks_cut_short();
+  return leavers_.empty() && output_.is_drained() && output_.loss().empty() &&
+         (quit_.orderly || quit_.status == 0);
 }
 
 // A node that can't be heard for the process timeout loses its slots anyway.

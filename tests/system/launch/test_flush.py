@@ -4,10 +4,11 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 from flushed_world import BAD_DISK, await_flushed, flush, found, sign
-from harness import eventually
+from harness import eventually, run_pset
 from kept_world import WITH_PSET, restored
 
 SEAL = "echo $PSET_WORLD_RANK >$PSET_KEEP/next/state; pset keep"
@@ -68,6 +69,35 @@ def test_any_end_flushes(chain, ending):
         for pid in [job.world.launcher_pid(node) for node in range(3)]:
             os.kill(pid, signal.SIGTERM)
     assert job.world.status() == (9 if ending == "pset end" else 143)
+    assert chain.on_disk() == [20, 10]
+
+
+@pytest.mark.parametrize("time_format", ["%s", "%Y-%m-%dT%H:%M:%S"])
+def test_each_commit_is_flushed_when_the_allocation_is_about_to_end(chain, time_format):
+    job = chain.start("--ends-at", time.strftime(time_format))
+    for number in 10, 20, 30:
+        job.commit(number)
+        await_flushed(job, number)
+
+
+@pytest.mark.parametrize("text", ["", "3600", "1h", "2030-01-31", "9" * 30])
+def test_a_bad_end_of_the_allocation_is_refused(tmp_path, text):
+    done = run_pset("init", "--dir", tmp_path, "--ends-at", text)
+    assert done.returncode == 2 and "--ends-at needs a time" in done.stderr
+
+
+def test_a_node_that_is_lost_during_the_last_flush_costs_no_status(chain, preload):
+    job = chain.start("--nodes", 3, **preload(BAD_DISK))
+    flush(job, 10)
+    job.commit(20)
+    hung = sign(job, "hung")
+    job.cluster.pset("end")
+    sign(job, "stop")
+    eventually((job.cluster.folder / "hanging").exists)
+    eventually(lambda: job.cluster.pset("log", "--all").stdout.count("only flushes") == 3)
+    job.world.lose_node(1)
+    hung.unlink()
+    assert job.world.status() == 0, job.world.errors.read_text()
     assert chain.on_disk() == [20, 10]
 
 

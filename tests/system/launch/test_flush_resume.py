@@ -106,6 +106,7 @@ def test_an_operator_rejects_checkpoints_for_good(chain):
     assert job.cluster.json("reject", "--from", 20, "--reason", "NaNs")["resumes_from"] == 10
     assert job.next_world() == restored(10)
     job.await_log("checkpoints from 20 on are rejected: NaNs")
+    job.await_error("since checkpoints were rejected")
     assert chain.on_disk() == [10]
     assert job.cluster.json("reject", "--start-over")["resumes_from"] is None
     assert set(job.next_world()) == {("none/none", "")}

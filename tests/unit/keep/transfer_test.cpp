@@ -148,6 +148,12 @@ TEST_F(Folders, AreNotTakenForDamagedWhenDescriptorsRunOut) {
   EXPECT_TRUE(is_damage(read().error()));
 }
 
+Server::FindStore only(Store& store) {
+  return [&](const std::string& /*world*/) {
+    return std::shared_ptr<Store>(std::shared_ptr<Store>(), &store);
+  };
+}
+
 // A launcher that serves one part, with a large read-only file and many small ones.
 class LargePart : public testing::Test {
  protected:
@@ -168,7 +174,7 @@ class LargePart : public testing::Test {
   }
 
   Result<Taken> fetch(Streams& streams) {
-    Link link = must(call(identity_, identity_.address, Get{part_}, -1));
+    Link link = must(call(identity_, identity_.address, {"", Get{part_}}, -1));
     if (!must(link.receive_as<Offer>()).found) return fail(PSET_NOT_FOUND, "no sound copy");
     fs::remove_all(to_);
     Result<Taken> taken = receive_folder(link, to_, {part_, streams});
@@ -183,7 +189,7 @@ class LargePart : public testing::Test {
   Store store_{scratch_.path()};
   Listener listener_ = must(listen_on(kLoopback));
   const Identity identity_{listener_.address, derive_key("key")};
-  Server server_{identity_, std::move(listener_.socket), store_, {}};
+  Server server_{identity_, std::move(listener_.socket), only(store_), {}};
 };
 
 TEST_F(LargePart, ArrivesWholeOnAnyNumberOfStreams) {
@@ -212,7 +218,7 @@ TEST(KeepServer, AnswersAPeerWhileStrangersHoldMoreConnectionsThanItAllows) {
   const Identity identity{listener.address, derive_key("key")};
   Store store("unused");
   store.add({{}, 7}, {.checksum = 1});
-  Server server(identity, std::move(listener.socket), store, {});
+  Server server(identity, std::move(listener.socket), only(store), {});
   must(server.start());
   const sockaddr_in to{AF_INET, htons(port_of(identity.address)), {htonl(kLoopback)}};
   std::vector<Descriptor> strangers;
@@ -221,7 +227,7 @@ TEST(KeepServer, AnswersAPeerWhileStrangersHoldMoreConnectionsThanItAllows) {
     ASSERT_EQ(connect(stranger, reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
     ::send(stranger, "p", strangers.size() % 2, MSG_NOSIGNAL);
   }
-  EXPECT_EQ(format_ranges(must(ask(identity, identity.address, {}, -1)).ranks), "7");
+  EXPECT_EQ(format_ranges(must(ask(identity, identity.address, "", {}, -1)).ranks), "7");
 }
 
 TEST(Listing, CannotNameAFileOutsideItsFolder) {

@@ -1,0 +1,15 @@
+// A declared world's status, as its user gets it.
+#pragma once
+
+#include "directory/world_record.hpp"
+
+namespace pset {
+
+// A world's last flush follows its end, and status 0 says that this flush has succeeded. So there
+// is no outcome while the world runs, nor while it owes that flush and the job may yet make it.
+[[nodiscard]] inline std::optional<End> outcome_of(const WorldRecord& world, bool is_job_over) {
+  if (!world.end || (!is_job_over && !world.flush.is_settled(Occasion::kEnd))) return std::nullopt;
+  return world.end->status == 0 ? world.flush.loss().value_or(*world.end) : *world.end;
+}
+
+}  // namespace pset
