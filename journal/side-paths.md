@@ -63,8 +63,8 @@ After any change of a link, each daemon opened and closed a netlink socket for e
 ## What is left
 
 - Nodes without IPv6 keep the wait, and so do nodes with fewer than two neighbours on their link.
-- A side path mends nothing, so a series of flaps still keeps a node unheard, and the process timeout then applies.
-- A firewall that bars a proved path just before a flap makes a live node look dead on every path. No proof beforehand can exclude that.
+- A side path mends nothing, so a series of flaps still keeps a node unheard. [Its notices](bugs/quick-flaps-evict.md) now keep it in the job.
+- No proof beforehand can exclude [a firewall that begins just before a flap](bugs/new-firewall-bars-side-paths.md). Two more ways now cover most firewalls.
 - One of 4,000 seeds with only flaps and loss evicted a live node, by the rule that keeps the wait. Three witnesses had been hidden from the node by their own flaps since before its outage, and two elections fell in between.
   By the trace, one of those watches counted from before the node's flap. A neighbour had had an answer on its side path, so counting the ARP wait from that answer should close it. That is not built.
 - No real switch, IPoIB or kernel before 5.0 was tried. Without `RTM_GETNEIGH` for one entry no path is proved, so verdicts keep the wait.

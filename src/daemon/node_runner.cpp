@@ -36,7 +36,11 @@ NodeRunner::NodeRunner(const Surroundings& around)
       side_paths_(
           around.loop, around.options->identity(),
           [this](Address to, std::string_view packet) { transport_->send_packet(to, packet); },
-          std::bind_front(&NodeRunner::on_side_news, this)) {}
+          std::bind_front(&NodeRunner::on_side_news, this)),
+      flap_notices_(
+          around.loop, around.options->identity(),
+          [this](Address to, std::string_view packet) { transport_->send_packet(to, packet); },
+          std::bind_front(&NodeRunner::on_flap_notice, this)) {}
 
 // The port opens first. A long log takes a while, and to others a closed port means a dead daemon.
 Result<std::unique_ptr<NodeRunner>> NodeRunner::begin(const Surroundings& around,
@@ -141,6 +145,8 @@ void NodeRunner::flush_node(Time now) {
   for (const Address target : effects.probes) probe(now, target);
   side_paths_.tick(now);
   for (const Address peer : effects.side_probes) side_paths_.probe(now, peer);
+  for (const Address peer : effects.side_nudges) side_paths_.nudge(now, peer);
+  for (const Address peer : effects.summonses) flap_notices_.summon(peer);
   for (const Address peer : effects.side_checks) {
     if (!transport_->lacks_carrier(peer)) side_paths_.check(now, peer);
   }
@@ -302,6 +308,10 @@ void NodeRunner::on_probed(const Prober::Answer& answer) {
 
 void NodeRunner::on_side_news(Address peer, SideNews news) {
   if (!halted_) node_->side_news(current_time(), peer, news);
+}
+
+void NodeRunner::on_flap_notice(Address peer, Duration ago) {
+  if (node_ && !halted_) node_->flapped(current_time(), peer, ago);
 }
 
 void NodeRunner::on_bad_input(Address from, const Error& error) {

@@ -13,6 +13,7 @@
 #include "daemon/supervisor_server.hpp"
 #include "daemon/triage.hpp"
 #include "directory/repair_stages.hpp"
+#include "wire/flap_notices.hpp"
 #include "wire/prober.hpp"
 #include "wire/side_paths.hpp"
 #include "wire/transport.hpp"
@@ -89,12 +90,13 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   void on_link_lost(Time now, Address peer) override;
   void on_carrier_returned() override;
   [[nodiscard]] bool on_packet(std::string_view packet) override {
-    return side_paths_.receive(packet);
+    return side_paths_.receive(packet) || flap_notices_.receive(packet);
   }
   [[nodiscard]] Duration ride_through() const override { return node_->settings().ride_through(); }
   void on_bad_input(Address from, const Error& error) override;
   void on_probed(const Prober::Answer& answer);
   void on_side_news(Address peer, SideNews news);
+  void on_flap_notice(Address peer, Duration ago);
   void on_written() override;
   void on_disk_failed(const Error& error, bool lost) override;
   void on_compacted(Result<Compaction> done) override;
@@ -119,6 +121,7 @@ class NodeRunner final : private Transport::Receiver, private Disk::Owner {
   Triage triage_;
   Prober prober_;
   SidePaths side_paths_;
+  FlapNotices flap_notices_;
   std::unique_ptr<LocalServer> local_;
   std::optional<FenceServer> fences_;
   Departure departure_;

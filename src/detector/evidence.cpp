@@ -11,7 +11,14 @@ void Evidence::add(Time now, const Testimony& testimony) {
   }
   File& file = files_[testimony.node];
   Word& word = file.words[testimony.witness];
-  if (word.watch != testimony.watch || word.first_at == kNever) word = {testimony.watch, now};
+  if (word.watch != testimony.watch || word.first_at == kNever) {
+    word = {testimony.watch, now};
+    // Witnesses on other subnets have not heard of the flap, and their watches go on.
+    if (testimony.flapped) {
+      file.alive_at = now;
+      silence_.forgive(testimony.node);
+    }
+  }
   word.at = now;
   if (!walled_until_.contains(testimony.node)) silence_.excuse(testimony.node, now - word.since());
   if (testimony.ended) {

@@ -13,7 +13,7 @@
 //
 // After a flap, ARP can hide a live node for a second, so a silence must outlast that too. The
 // wait is waived if the watch that spans the silence is direct, a second direct watch backs it,
-// and no witness has had an answer on a side path.
+// and no witness has had an answer on a side path, or a notice of a flap.
 #pragma once
 
 #include <map>

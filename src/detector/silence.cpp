@@ -59,6 +59,13 @@ void Silence::excuse(NodeId node, Duration outage) {
   excused = std::max(excused, std::min(outage, settings_.longest_silence()));
 }
 
+void Silence::forgive(NodeId node) {
+  Watch& known = watch(node);
+  const Duration more = std::min(known.unwell, 2 * patience_.for_daemon() - known.forgiven);
+  known.unwell -= more;
+  known.forgiven += more;
+}
+
 void Silence::heard(const Tally& tally) {
   const Bitmap well = tally.alive - tally.ailing;
   heard_.merge(tally.alive);
@@ -114,7 +121,7 @@ void Silence::update(Time now, NodeId node, Duration step, bool backed) {
     length = heard.test(node) ? Duration() : length + step;
   };
   count_unwell(watch, step, backed);
-  if (heard_well_.test(node)) watch.unwell = watch.uncounted = watch.excused = {};
+  if (heard_well_.test(node)) watch.unwell = watch.uncounted = watch.excused = watch.forgiven = {};
   // One that was away has had no chance to catch up, or to be admitted.
   if (heard_.test(node) && watch.silent >= settings_.ride_through()) {
     watch.unwell = watch.uncounted = {};

@@ -30,6 +30,10 @@ class Silence {
   // is next heard well it gets that much longer, up to Settings::longest_silence().
   void excuse(NodeId node, Duration outage);
 
+  // The node's daemon runs, but a new flap has put ARP's retry off. Its count begins again. A node
+  // whose flaps let no packet out is of no use, so it gains two process timeouts at most.
+  void forgive(NodeId node);
+
   // Takes replies to this term's waves, each only when it is new.
   void heard(const Tally& tally);
   // A routine beat goes out.
@@ -66,6 +70,7 @@ class Silence {
     Duration unwell{};     // silent or ailing
     Duration uncounted{};  // of that, while it waits for a beat to find its quorum
     Duration excused{};    // of that, by an outage
+    Duration forgiven{};   // taken off it, for flaps
     Duration out_of_standing{};
   };
 

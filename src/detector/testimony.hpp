@@ -41,10 +41,11 @@ struct Testimony {
   bool walled = false;  // it tells of no watch, but that the node is behind a firewall: see Walls
   // TCP has yet to try the witness's open link after the ride-through, so no verdict may come.
   bool awaits_retry = false;
-  bool hidden = false;  // the node has answered on a side path, so its verdict keeps the ARP wait
+  bool hidden = false;   // the node has answered on a side path, so its verdict keeps the ARP wait
+  bool flapped = false;  // its daemon has told of a flap, from which ARP may be hiding it
 
   [[nodiscard]] bool valid() const { return witness.value < kMaxNodes && node.value < kMaxNodes; }
-  PSET_FIELDS(witness, node, watch, sample, ended, walled, awaits_retry, hidden)
+  PSET_FIELDS(witness, node, watch, sample, ended, walled, awaits_retry, hidden, flapped)
 };
 
 // Passed up the tree at once. Witnesses repeat themselves, so it may be lost.

@@ -94,6 +94,17 @@ void Witness::side_news(Time now, Address peer, SideNews news) {
   }
 }
 
+// Each flap puts ARP's retry off. The wait of a verdict allows for the flap that began the silence,
+// so only a later one makes the silence count afresh.
+void Witness::flapped(Time now, Address peer, Duration ago) {
+  for (auto& [node, watch] : watches_) {
+    if (watch.address != peer) continue;
+    if (now - ago > watch.began + settings_.ride_through() / 2)
+      watch = {watch.address, now, now, watch.named_at, {}, false, watch.alone};
+    watch.flapped = true;
+  }
+}
+
 // A node that has answered aside, and falls silent there again, is in a new outage. If that is a
 // flap it also puts ARP's retry off, so the silence must count afresh.
 void Witness::begin_again_after_rests(Time now) {
@@ -118,7 +129,7 @@ bool Witness::is_hidden(const Watch& watch) const {
 
 bool Witness::is_silent_aside(NodeId node) const {
   const auto watch = watches_.find(node);
-  return watch != watches_.end() && watch->second.aside == Aside::kSilent;
+  return watch != watches_.end() && watch->second.aside == Aside::kSilent && !watch->second.flapped;
 }
 
 // A firewall that has only just begun is not known yet. Behind it, the end of an outage shows only
@@ -234,7 +245,8 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
       word.sample->direct = watch.aside == Aside::kSilent || is_refused_throughout(watch);
       word.sample->close = watch.accused;
     }
-    word.hidden = is_hidden(watch);
+    word.hidden = is_hidden(watch) || watch.flapped;
+    word.flapped = watch.flapped;
     const bool due = now >= watch.probe_at;
     // Between a probe and the link's report there is no news of the retry.
     word.awaits_retry = due || watch.retry_failed ? awaits_retry(now, watch) : watch.told_of_retry;
@@ -248,8 +260,20 @@ void Witness::flush(Time now, std::vector<Address>& probes, std::vector<Testimon
       watch.told_of_retry = word.awaits_retry;
       testimony.push_back(word);
     }
-    if (due) send_probe(now, watch, probes);
+    if (!due) continue;
+    send_probe(now, watch, probes);
+    ask_past_firewalls(now, watch);
   }
+}
+
+// TCP sends only the first few nudges, so they are kept for the sample that can complete a verdict.
+void Witness::ask_past_firewalls(Time now, Watch& watch) {
+  if (!watch.told || has_outlasted(now, watch) || settings_.with_arp({}) == Duration()) return;
+  const bool decisive = watch.accused && sample_;
+  if (decisive && watch.aside == Aside::kSilent) side_nudges_.push_back(watch.address);
+  if (!decisive && now < watch.summon_at) return;
+  summonses_.push_back(watch.address);
+  watch.summon_at = now + settings_.beat_interval();
 }
 
 void Witness::send_probe(Time now, Watch& watch, std::vector<Address>& probes) {

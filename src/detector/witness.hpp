@@ -39,6 +39,8 @@ class Witness {
   // Its kernel has said that nothing listens.
   void refused(Time now, Address peer);
   void side_news(Time now, Address peer, SideNews news);
+  // Its daemon says that its carrier returned so long `ago`.
+  void flapped(Time now, Address peer, Duration ago);
   // With each probe: when its kernel last acknowledged something on an open link, and when TCP last
   // sent or resent something there; and for how long the answer to a nudge is `overdue`.
   void link_open(Time now, Address peer, Time acknowledged, Time sent, Duration overdue);
@@ -68,6 +70,10 @@ class Witness {
   // The kernels to ask on a standby link, which no new firewall bars and TCP does not hold back.
   [[nodiscard]] std::vector<Address> take_nudges() { return std::exchange(nudges_, {}); }
   [[nodiscard]] std::vector<Address> take_side_probes() { return std::exchange(side_probes_, {}); }
+  // The kernels to ask on a side path's held connection, which no new firewall bars.
+  [[nodiscard]] std::vector<Address> take_side_nudges() { return std::exchange(side_nudges_, {}); }
+  // The daemons to ask whether their links have just flapped.
+  [[nodiscard]] std::vector<Address> take_summonses() { return std::exchange(summonses_, {}); }
   [[nodiscard]] Time deadline() const;
 
  private:
@@ -95,6 +101,8 @@ class Witness {
     bool told_hidden = false;  // by the last word
     Time first_refused_at = kNever;
     Time refused_at = Time::min();
+    Time summon_at{};
+    bool flapped = false;  // as its daemon has said
   };
 
   void end(Time now, Address peer);
@@ -102,6 +110,7 @@ class Witness {
   // Nothing if the node is this one, or can't be probed.
   [[nodiscard]] std::optional<Address> address_of(NodeId node) const;
   void send_probe(Time now, Watch& watch, std::vector<Address>& probes);
+  void ask_past_firewalls(Time now, Watch& watch);
   // An outage within the ride-through is well over by then.
   [[nodiscard]] Time ridden_through(const Watch& watch) const;
   [[nodiscard]] bool is_refused_throughout(const Watch& watch) const;
@@ -126,6 +135,8 @@ class Witness {
   std::vector<Address> pings_;
   std::vector<Address> nudges_;
   std::vector<Address> side_probes_;
+  std::vector<Address> side_nudges_;
+  std::vector<Address> summonses_;
   std::vector<std::string> notes_;
   Term term_;
   Time term_since_{};

@@ -41,6 +41,7 @@ class Lookout {
     proofs_.note(now, peer, news);
     witness_.side_news(now, peer, news);
   }
+  void flapped(Time now, Address peer, Duration ago) { witness_.flapped(now, peer, ago); }
   void link_open(Time now, Address peer, Time acknowledged, Time sent, Duration overdue) {
     witness_.link_open(now, peer, acknowledged, sent, overdue);
   }
@@ -59,6 +60,8 @@ class Lookout {
   [[nodiscard]] std::vector<Address> take_nudges() { return witness_.take_nudges(); }
   [[nodiscard]] std::vector<Address> take_side_checks() { return proofs_.take_checks(); }
   [[nodiscard]] std::vector<Address> take_side_probes() { return witness_.take_side_probes(); }
+  [[nodiscard]] std::vector<Address> take_side_nudges() { return witness_.take_side_nudges(); }
+  [[nodiscard]] std::vector<Address> take_summonses() { return witness_.take_summonses(); }
   [[nodiscard]] ArpWait own_arp_wait(Time now) const { return proofs_.own_wait(now); }
   // The result of the last ArpSurvey.
   [[nodiscard]] const std::optional<ArpWaits>& arp_waits() const { return arp_waits_; }

@@ -329,6 +329,8 @@ void Node::Machine::look_out(Time now) {
   effects_.nudges = lookout_.take_nudges();
   effects_.side_checks = lookout_.take_side_checks();
   effects_.side_probes = lookout_.take_side_probes();
+  effects_.side_nudges = lookout_.take_side_nudges();
+  effects_.summonses = lookout_.take_summonses();
   for (const Address peer : lookout_.take_pings()) outbox_.send(peer, Ping{});
   if (keepalive_.misses_beats(now)) deny_lapse();
   for (const Address peer : keepalive_.take_pings(now, bulletin_)) {

@@ -36,6 +36,10 @@ void Node::side_news(Time now, Address peer, SideNews news) {
   machine_->lookout_.side_news(machine_->enter(now), peer, news);
 }
 
+void Node::flapped(Time now, Address peer, Duration ago) {
+  machine_->lookout_.flapped(machine_->enter(now), peer, ago);
+}
+
 void Node::link_open(Time now, Address peer, Duration acknowledged, Duration sent,
                      Duration overdue) {
   const Time running = machine_->enter(now);

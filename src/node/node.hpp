@@ -85,6 +85,8 @@ struct Effects {
   std::vector<Address> nudges;  // write to the idle standby link to each, if there is one
   std::vector<Address> side_checks;  // try to prove the side path to each, and tell side_news()
   std::vector<Address> side_probes;  // ask each on its side path, and tell side_news()
+  std::vector<Address> side_nudges;  // then ask each on the connection that is held there too
+  std::vector<Address> summonses;    // ask each whether its link has just flapped; tell flapped()
   std::optional<CompactionOrder> compact;  // carry it out elsewhere, then call compacted()
   std::optional<Restored> restored;        // it comes before `applied`
   // Committed entries, in order and each once from index 1 or a snapshot, all now in directory().
@@ -145,6 +147,8 @@ class Node {
   void link_lost(Time now, Address peer);
   void probed(Time now, Address peer, Probed answer);
   void side_news(Time now, Address peer, SideNews news);
+  // The peer says that it lost its carrier, and has had it again for so long.
+  void flapped(Time now, Address peer, Duration ago);
   // With each probe: on an open link, the peer's kernel last acknowledged something so long ago,
   // and TCP last sent or resent something so long ago. The acknowledgement of a nudge is so long
   // `overdue`, or else that is 0.

@@ -17,11 +17,13 @@ void lend_buffer(uv_handle_t* /*handle*/, size_t /*suggested*/, uv_buf_t* buffer
 
 }  // namespace
 
-DatagramPort::DatagramPort(uv_loop_t* loop, Address self, OnPacket on_packet)
+DatagramPort::DatagramPort(uv_loop_t* loop, Address self, OnPacket on_packet, Kind kind)
     : on_packet_(std::move(on_packet)),
       socket_(make_handle(loop, this, uv_udp_init)),
-      error_(uv_udp_bind(&socket_->udp, generic(to_socket_address(self)), 0)) {
+      error_(uv_udp_bind(&socket_->udp, generic(to_socket_address(self)),
+                         kind == Kind::kBroadcast ? UV_UDP_REUSEADDR : 0)) {
   if (error_ != 0) return;
+  if (kind == Kind::kBroadcast) uv_udp_set_broadcast(&socket_->udp, 1);
   const int whole = IP_PMTUDISC_DO;
   ::setsockopt(descriptor_of(socket_), IPPROTO_IP, IP_MTU_DISCOVER, &whole, sizeof whole);
   const auto on_read = [](uv_udp_t* socket, ssize_t count, const uv_buf_t* buffer,

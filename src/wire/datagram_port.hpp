@@ -12,7 +12,10 @@ class DatagramPort {
   // Called from the loop, with a packet that is valid during the call.
   using OnPacket = std::function<void(std::string_view)>;
 
-  DatagramPort(uv_loop_t* loop, Address self, OnPacket on_packet);
+  // A port on a broadcast address is shared with the node's other daemons, and can send there.
+  enum class Kind : uint8_t { kUnicast, kBroadcast };
+
+  DatagramPort(uv_loop_t* loop, Address self, OnPacket on_packet, Kind kind = Kind::kUnicast);
   DatagramPort(DatagramPort&&) = delete;
 
   // libuv's error if the port could not be opened, and 0 otherwise.

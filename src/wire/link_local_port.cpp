@@ -44,6 +44,7 @@ std::unique_ptr<LinkLocalPort> LinkLocalPort::open(uv_loop_t* loop, uint32_t int
   std::unique_ptr<LinkLocalPort> made(new LinkLocalPort(interface, address, std::move(on_packet)));
   made->own_socket_ = made->listen(loop, made->locate(address, port));
   if (!made->own_socket_) return nullptr;
+  made->listener_.emplace(loop, made->locate(address, port));
   // The kernel has joined that group already.
   made->group_socket_ = made->listen(loop, made->locate(group_of(address), port));
   return made->group_socket_ ? std::move(made) : nullptr;

@@ -1,4 +1,5 @@
-// A daemon's UDP port on the IPv6 link-local address of one interface.
+// A daemon's port, for UDP and for held connections, on the IPv6 link-local address of one
+// interface.
 #pragma once
 
 #include <netinet/in.h>
@@ -8,7 +9,7 @@
 #include <memory>
 #include <optional>
 
-#include "wire/stream.hpp"
+#include "wire/held_connection.hpp"
 
 namespace pset {
 
@@ -48,6 +49,7 @@ class LinkLocalPort {
   OnPacket on_packet_;
   Handle own_socket_;
   Handle group_socket_;
+  std::optional<HeldConnectionListener> listener_;
 };
 
 }  // namespace pset

@@ -84,6 +84,26 @@ std::optional<int> Routes::flags_of(const std::string& interface) {
   return request.ifr_flags;
 }
 
+// The answer is cut short, but the count is among its first attributes.
+std::optional<uint32_t> Routes::carrier_changes_of(uint32_t interface) {
+  const struct Question {
+    nlmsghdr head;
+    ifinfomsg link;
+  } question{{sizeof(Question), RTM_GETLINK, NLM_F_REQUEST},
+             {.ifi_index = static_cast<int>(interface)}};
+  Answer<ifinfomsg> answer{};
+  const ssize_t size = ask(socket(), question, RTM_NEWLINK, answer);
+  if (size == 0) return std::nullopt;
+  int left = static_cast<int>(size - NLMSG_SPACE(sizeof(ifinfomsg)));
+  for (rtattr* one = IFLA_RTA(&answer.body); RTA_OK(one, left); one = RTA_NEXT(one, left)) {
+    if (one->rta_type != IFLA_CARRIER_CHANGES) continue;
+    uint32_t changes = 0;
+    std::memcpy(&changes, RTA_DATA(one), sizeof changes);
+    return changes;
+  }
+  return std::nullopt;
+}
+
 bool Routes::is_resolved(const sockaddr_in6& neighbour) {
   const struct Question {
     nlmsghdr head;

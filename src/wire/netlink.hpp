@@ -29,6 +29,8 @@ class Routes {
   [[nodiscard]] std::optional<Route> to(Address peer);
   // The interface's IFF_ flags; nothing if there is no such interface.
   [[nodiscard]] std::optional<int> flags_of(const std::string& interface);
+  // How often the interface with that index has lost or gained its carrier.
+  [[nodiscard]] std::optional<uint32_t> carrier_changes_of(uint32_t interface);
   // Whether a packet to that IPv6 neighbour would leave at once, with no request for its address.
   [[nodiscard]] bool is_resolved(const sockaddr_in6& neighbour);
 

@@ -158,6 +158,8 @@ void SidePaths::succeed(Address address, Peer& peer, Way way) {
   peer.way = way;
   peer.stage = Stage::kIdle;
   peer.open_checks = 0;
+  if (way == Way::kLinkLocal && !(peer.held && peer.held->is_ready()))
+    peer.held.emplace(loop_, port_->locate(peer.address, port_of(address)));
   on_news_(address, SideNews::kProved);
 }
 
@@ -165,6 +167,7 @@ void SidePaths::lose(Address address) {
   if (const auto known = peers_.find(address); known != peers_.end()) {
     known->second.way = Way::kNone;
     known->second.stage = Stage::kIdle;
+    known->second.held.reset();
   }
   on_news_(address, SideNews::kLost);
 }
@@ -172,7 +175,14 @@ void SidePaths::lose(Address address) {
 void SidePaths::probe(Time now, Address address) {
   const auto known = peers_.find(address);
   if (known == peers_.end() || !ask_aside(now, address, known->second)) return lose(address);
-  known->second.stage = Stage::kWatched;
+  Peer& peer = known->second;
+  peer.stage = Stage::kWatched;
+  if (peer.held && peer.held->take_answer(now)) take_sign_of_life(address, false);
+}
+
+void SidePaths::nudge(Time now, Address address) {
+  const auto known = peers_.find(address);
+  if (known != peers_.end() && known->second.held) known->second.held->nudge(now);
 }
 
 // Without a neighbour entry this node has had a flap itself. A probe would then wait for a request

@@ -4,12 +4,14 @@
 // peer must be on this node's link, and is asked at its IPv6 link-local address, for which kernels
 // keep a neighbour cache apart from ARP's. Each probe there has two parts:
 //
-//   - A TCP connection, which the peer's kernel refuses even while its daemon is paused. After a
+//   - A TCP connection, which the peer's kernel answers even while its daemon is paused. After a
 //     flap that kernel must first find this node again, and one lost packet costs it a second.
 //   - A datagram, which the peer's daemon answers to this node's own multicast group. That needs
 //     no neighbour entry, so each such answer is a new chance however many packets are lost.
 //
 // A proof tries both. It is renewed by the first alone, since a switch may flood multicasts.
+// A firewall may begin to bar both while the proof is still trusted. So each proved path also has a
+// HeldConnection, which is nudged just before a verdict.
 #pragma once
 
 #include <map>
@@ -35,6 +37,8 @@ class SidePaths {
   void check(Time now, Address peer);
   // Asks on a path that has been proved. The news is kLost if the question could not leave.
   void probe(Time now, Address peer);
+  // Asks on the held connection too. The answer is told by one of the next probes.
+  void nudge(Time now, Address peer);
   // False unless the packet is a note of this job's side paths.
   bool receive(std::string_view packet);
   // Gives up old probes. Call it no later than deadline().
@@ -57,6 +61,7 @@ class SidePaths {
     Time answered_at{};   // by multicast, in a check
     Time checked_at{};
     Time heard_at{};  // in answer to a probe
+    std::optional<HeldConnection> held;
   };
 
   // The way that this node's own route allows. It opens the link-local port if that is needed.

@@ -11,7 +11,6 @@ FAULTS = {
     "NodesThatHearNobody": ("each puts off the others until it has failed once",
                             "elects_beside_the_deaf"),
     "LogsThatAreAllLost": ("a log is refilled only from a peer's disk", "of: stage.*voteless"),
-    "AFlapJustAfterAFirewall": ("its side paths' proofs have yet to lapse", "false eviction"),
     "ABusyCoordinator": ("its own work could explain its slow echoes", "has_successor"),
     "AJoinerThatDies": ("its seat counts from when it is logged, and the dead node's still does",
                         "of: stage.daemon.*in_touch"),

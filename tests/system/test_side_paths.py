@@ -1,6 +1,6 @@
 """Verdicts that waive the ARP wait, on the kernel's real neighbour tables.
 
-The ARP wait is an hour here. So a node that is evicted was judged without it, however slow the
+The ARP wait is mostly an hour here. So a node that is evicted was judged without it, however slow the
 machine is."""
 
 import signal
@@ -24,17 +24,18 @@ SETUP = ("nft add table bridge cut && ip link add switch up type bridge && "
          "ip link add type veth && test -d /proc/sys/net/ipv6")
 IPV6 = "/proc/sys/net/ipv6/conf/eth0"
 LONG_CUT_S = 3  # six ride-throughs
+LONG_SERIES_S = 8  # beyond the process timeout and the longest outage
 RANK = [sys.executable, "-uc", "import time, pset; me = pset.attach(); print(); time.sleep(1000)"]
 
 
 class PatientJob(Job):
     """Its only rank is on the victim."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, arp_wait="1h"):
         super().__init__(cluster, NODES)
         for node in NODES:
             self.start(node)
-        self.init("--arp-wait", "1h")
+        self.init("--arp-wait", arp_wait)
         assert self.start_rank(VICTIM, 0, RANK, stdout=subprocess.PIPE).stdout.readline()
         eventually(self.has_its_rank)
 
@@ -57,11 +58,11 @@ class PatientJob(Job):
 class BridgedJob(PatientJob):
     """Each daemon has a network of its own, with one interface on a bridge."""
 
-    def __init__(self, cluster, victims_setup):
+    def __init__(self, cluster, victims_setup, **options):
         self.machines = {}
         for node in NODES:
             self.plug_in(cluster, node, victims_setup if node == VICTIM else ":")
-        super().__init__(cluster)
+        super().__init__(cluster, **options)
 
     def plug_in(self, cluster, node, setup):
         self.machines[node] = machine = cluster.start(
@@ -82,7 +83,7 @@ class BridgedJob(PatientJob):
 @pytest.fixture
 def bridged(make_cluster, monkeypatch):
     monkeypatch.setattr(by_hand, "NETWORK", "10.7.2")
-    return lambda victims_setup=":": BridgedJob(make_cluster(), victims_setup)
+    return lambda setup=":", **options: BridgedJob(make_cluster(), setup, **options)
 
 
 def filter_victim(*rules):
@@ -119,6 +120,39 @@ def test_a_daemon_answers_aside_while_its_kernel_can_find_no_neighbour(bridged, 
     filter_victim("ip6 daddr ff00::/8 meta l4proto udp accept", "drop")
     job.run_on(VICTIM, "ip neighbour flush all")
     job.assert_keeps_its_rank()
+
+
+def test_a_kernel_answers_aside_past_a_firewall_that_has_just_begun(bridged, request):
+    if ran_in_own_network(request, SETUP):
+        return
+    job = bridged()
+    job.await_waits({})
+    sockets = Path(f"/proc/{job.machines[VICTIM].pid}/net/tcp6")
+    # The victim holds a connection to each of the others, and each holds one to it.
+    eventually(lambda: [line.split()[3] for line in sockets.read_text().splitlines()].count("01")
+               == 2 * (len(NODES) - 1))
+    job.daemons[VICTIM].send_signal(signal.SIGSTOP)
+    job.run_on(VICTIM, "ip neighbour flush all")
+    filter_victim("ether type != ip6 drop", "tcp flags & (syn | rst) != 0 drop")
+    job.assert_keeps_its_rank()
+
+
+@pytest.mark.parametrize("ipv6", ["accept", "drop"], ids=["open", "barred"])
+def test_quick_flaps_that_let_no_unicast_out_evict_nobody(bridged, request, ipv6):
+    """The filter stands for ARP requests that each flap leaves pending again."""
+    if ran_in_own_network(request, SETUP):
+        return
+    job = bridged(arp_wait="1100ms")
+    job.await_waits({})
+    flap = (f"link set port{VICTIM} down", f"link set port{VICTIM} up")
+    ip(*flap)
+    filter_victim(f"ether type ip6 {ipv6}", f"ip daddr {host(255)} accept", "drop")
+    until = time.monotonic() + LONG_SERIES_S
+    while time.monotonic() < until:
+        ip(*flap)
+        time.sleep(0.2)
+    assert job.status(1)["stragglers"] == VICTIMS_SEAT and job.has_its_rank()
+    eventually(lambda: not job.has_its_rank())  # once no flap explains its silence
 
 
 def test_a_node_without_ipv6_keeps_the_wait_and_status_says_so(bridged, request):

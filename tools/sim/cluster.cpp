@@ -71,7 +71,7 @@ void Cluster::flap(Machine machine, Duration length, const Machines& written_to,
   const Network::CutId pending = cut({machine}, written_to, false);
   network_.let_side_paths_pass(pending);
   timeline_.after(unresolved_for, [this, pending] { mend(pending); });
-  daemon(machine).side_paths().forget_neighbours();
+  daemon(machine).side_paths().flap(length);
   timeline_.after(length, [this, lost = isolate({machine})] { mend(lost); });
 }
 

@@ -214,6 +214,8 @@ void Daemon::step() {
   for (const Address address : effects.nudges) standbys_.nudge(machine_at(address));
   for (const Address address : effects.probes) probe(machine_at(address));
   for (const Address address : effects.side_probes) side_paths_.probe(machine_at(address));
+  for (const Address address : effects.side_nudges) side_paths_.nudge(machine_at(address));
+  for (const Address address : effects.summonses) side_paths_.summon(machine_at(address));
   for (const Address address : effects.side_checks) side_paths_.check(machine_at(address));
   if (!giant) local_->after_flush(now(), effects);
   if (!giant) cluster_.leases().shown(timeline_.now(), machine_, clock_, node_->lease());

@@ -6,6 +6,8 @@ namespace pset::sim {
 namespace {
 
 constexpr Duration kProbePatience = 300ms;
+constexpr int kNoticesInABurst = 2;
+constexpr Duration kBetweenBursts = 300ms;
 
 }  // namespace
 
@@ -29,6 +31,8 @@ Timeline::Action SidePaths::telling(Machine peer, SideNews news) {
 }
 
 void SidePaths::travel(Machine from, Machine to, Timeline::Action arrive) {
+  if (cluster_.daemon(from).side_paths().is_barred_ || cluster_.daemon(to).side_paths().is_barred_)
+    return;
   if (const auto delay = cluster_.network().delay(from, to, Path::kAside))
     cluster_.timeline().after(*delay, std::move(arrive));
 }
@@ -56,11 +60,13 @@ void SidePaths::check(Machine peer) {
     if (!shares_link(peer)) return;
     if (!has_link_local()) return telling(peer, SideNews::kNoAddress)();
     if (!other.side_paths().has_link_local() || !other.answers_knocks()) return;
+    if (is_barred_ || other.side_paths().is_barred_) return;
   }
   const auto there = cluster_.network().delay(self_, peer);
   const auto back = cluster_.network().delay(peer, self_);
   if (!there || !back || !other.awake()) return;
   resolved_at_[peer] = other.side_paths().resolved_at_[self_] = cluster_.timeline().now();
+  if (cluster_.shape().has_arp) held_.insert(peer);
   cluster_.timeline().after(*there + *back, telling(peer, SideNews::kProved));
   cluster_.timeline().after(*there, other.side_paths().telling(self_, SideNews::kVouched));
 }
@@ -72,9 +78,49 @@ void SidePaths::probe(Machine peer) {
   const bool leaves = is_resolved(peer);
   cluster_.timeline().trace(cluster_.daemon(self_).name(), "{} n{} aside",
                             leaves ? "probes" : "can't probe", peer);
-  if (!leaves) return telling(peer, SideNews::kLost)();
+  if (!leaves) {
+    held_.erase(peer);
+    return telling(peer, SideNews::kLost)();
+  }
   call(peer);
   knock(peer);
+}
+
+void SidePaths::nudge(Machine peer) {
+  if (held_.contains(peer)) knock(peer, true);
+}
+
+void SidePaths::flap(Duration length) {
+  forget_neighbours();
+  returns_at_ = cluster_.timeline().now() + length;
+}
+
+void SidePaths::summon(Machine peer) {
+  if (!cluster_.shape().has_arp || !shares_link(peer)) return;
+  Daemon& other = cluster_.daemon(peer);
+  if (cluster_.timeline().now() >= other.side_paths().returns_at_ + kArpRetry) return;
+  if (const auto delay = cluster_.network().delay(self_, peer)) {
+    cluster_.timeline().after(
+        *delay, [&other] { other.post([&other] { other.side_paths().answer_summons(); }); });
+  }
+}
+
+void SidePaths::answer_summons() {
+  const Time now = cluster_.timeline().now();
+  if (now < returns_at_ || now >= returns_at_ + kArpRetry) return;
+  if (now >= burst_began_ + kBetweenBursts || burst_began_ < returns_at_) {
+    burst_began_ = now;
+    notices_ = 0;
+  }
+  if (++notices_ > kNoticesInABurst) return;
+  for (Daemon& other : cluster_.daemons()) {
+    if (other.machine() == self_ || !shares_link(other.machine())) continue;
+    const auto delay = cluster_.network().delay(self_, other.machine(), Path::kAside);
+    if (!delay) continue;
+    cluster_.timeline().after(*delay, [&other, from = address_of(self_), ago = now - returns_at_] {
+      other.post([&other, from, ago] { other.node().flapped(other.now(), from, ago); });
+    });
+  }
 }
 
 void SidePaths::call(Machine peer) {
@@ -83,10 +129,10 @@ void SidePaths::call(Machine peer) {
   });
 }
 
-void SidePaths::knock(Machine peer) {
-  travel(self_, peer, [this, peer, tell = telling(peer, SideNews::kAnswered)] {
+void SidePaths::knock(Machine peer, bool held) {
+  travel(self_, peer, [this, peer, held, tell = telling(peer, SideNews::kAnswered)] {
     Daemon& other = cluster_.daemon(peer);
-    if (!other.answers_knocks()) return;
+    if (!(held ? other.running() : other.answers_knocks())) return;
     const Duration wait = other.side_paths().resolve(self_);
     if (wait < kProbePatience)
       cluster_.timeline().after(wait, [this, peer, tell] { travel(peer, self_, tell); });

@@ -1,7 +1,9 @@
-// One machine's end of the side paths in wire/side_paths.hpp, with its kernel's IPv6 neighbours.
+// One machine's end of wire/side_paths.hpp and wire/flap_notices.hpp, with its kernel's IPv6
+// neighbours.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/arp.hpp"
 #include "sim/network.hpp"
@@ -16,6 +18,12 @@ class SidePaths {
 
   void check(Machine peer);
   void probe(Machine peer);
+  void nudge(Machine peer);
+  void summon(Machine peer);
+  // The carrier is lost now, and returns after `length`.
+  void flap(Duration length);
+  // A firewall drops all of its IPv6 packets.
+  void bar_ipv6() { is_barred_ = true; }
   // The kernel drops its neighbour entries, as when it loses its carrier.
   void forget_neighbours() { resolved_at_.clear(); }
 
@@ -26,7 +34,9 @@ class SidePaths {
   // How long a packet to the peer waits for its address. A lost request is repeated late.
   [[nodiscard]] Duration resolve(Machine peer);
   void call(Machine peer);
-  void knock(Machine peer);
+  // A `held` connection passes a firewall that drops new ones.
+  void knock(Machine peer, bool held = false);
+  void answer_summons();
   // Runs `arrive` when a packet has made that way, unless it is lost.
   void travel(Machine from, Machine to, Timeline::Action arrive);
   // Returns an action that tells this incarnation of the daemon.
@@ -35,6 +45,11 @@ class SidePaths {
   Cluster& cluster_;
   Machine self_;
   std::map<Machine, Time> resolved_at_;  // which may be yet to come
+  std::set<Machine> held_;               // the peers to which it holds a connection
+  Time returns_at_ = Time::min();        // its carrier, after the last flap
+  Time burst_began_ = Time::min();
+  int notices_ = 0;  // of flaps, in that burst
+  bool is_barred_ = false;
 };
 
 }  // namespace pset::sim

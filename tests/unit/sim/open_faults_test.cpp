@@ -88,20 +88,6 @@ TEST(OpenFaults, DISABLED_LogsThatAreAllLostUnderRunningDaemonsStopNoJob) {
   EXPECT_FALSE(stage.daemon(0).node().voteless());
 }
 
-// The pause stands for a firewall that drops the daemon's answers as well as the kernel's.
-TEST(OpenFaults, DISABLED_AFlapJustAfterAFirewallHasBarredTheSidePathsEvictsNobody) {
-  Stage stage({.nodes = 5, .settings = {.arp_wait = kArpRetry}, .nodes_per_link = 5}, ocean_of(5));
-  stage.attach_ranks(5);
-  stage.run_for(7s);
-  const Machine node = stage.leaves().at(0);
-  stage.daemon(node).set_port(Port::kDropping);
-  stage.daemon(node).pause();
-  stage.cluster.flap(node, 300ms, stage.cluster.all_but({node}), 300ms + kArpRetry);
-  stage.run_for(1s);
-  stage.daemon(node).resume();
-  stage.run_for(3s);
-}
-
 TEST(OpenFaults, DISABLED_ABusyCoordinatorThatLosesMessagesHandsOver) {
   Stage stage(12);
   const Machine first = stage.coordinator();

@@ -113,6 +113,49 @@ TEST_P(OneLink, QuickFlapsThatKeepPuttingArpsRetryOffEvictNobody) {
   EXPECT_EQ(job.stage.version("ocean"), 1);
 }
 
+// No witness can see these flaps, and together they outlast the process timeout.
+TEST_P(OneLink, ALongSeriesOfInstantFlapsEvictsNobody) {
+  const Machine node = victim();
+  for (int flap = 0; flap < 15; ++flap) {
+    job.flap(node, 1ms);
+    job.stage.run_for(600ms);
+  }
+  job.stage.run_for(kRest);
+  EXPECT_TRUE(job.is_in(node));
+}
+
+TEST_P(OneLink, ANodeWhoseFlapsNeverLetAPacketOutGoesInTheEnd) {
+  const Machine node = victim();
+  job.stage.population.excuse(node);
+  for (int flap = 0; flap < 30; ++flap) {
+    job.flap(node, 1ms);
+    job.stage.run_for(600ms);
+  }
+  EXPECT_FALSE(job.is_in(node));
+}
+
+TEST_P(OneLink, AFlapJustAfterAFirewallHasBarredIpv6EvictsNobody) {
+  const Machine node = victim();
+  job.stage.daemon(node).side_paths().bar_ipv6();
+  job.flap(node);
+  job.stage.run_for(kRest);
+  EXPECT_EQ(job.stage.version("ocean"), 1);
+}
+
+// The pause stands for a firewall that drops the daemon's answers as well as the kernel's.
+TEST(SidePaths, AFlapJustAfterAFirewallHasBarredTheSidePathsEvictsNobody) {
+  Stage stage({.nodes = 5, .settings = {.arp_wait = kArpRetry}, .nodes_per_link = 5}, ocean_of(5));
+  stage.attach_ranks(5);
+  stage.run_for(7s);
+  const Machine node = stage.leaves().at(0);
+  stage.daemon(node).set_port(Port::kDropping);
+  stage.daemon(node).pause();
+  stage.cluster.flap(node, 300ms, stage.cluster.all_but({node}), 300ms + kArpRetry);
+  stage.run_for(1s);
+  stage.daemon(node).resume();
+  stage.run_for(3s);
+}
+
 TEST_P(OneLink, ANodeThatOnlyItsSidePathsReachGoesAfterTheArpWait) {
   const Machine node = victim();
   job.stage.population.excuse(node);
