@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -22,7 +23,7 @@ p { margin: 4px 0 10px; color: #566173 }
 .verdict { padding: 10px 14px; border-left: 5px solid #00796b; background: #e6f4f1; color: #1c2430 }
 .verdict.broken { border-color: #c62828; background: #fdecea } .verdict b { font-size: 17px }
 .figures, .racks, .legend { display: flex; flex-wrap: wrap; gap: 8px; align-items: flex-start }
-.figures div { background: #f2f5f9; border-radius: 6px; padding: 8px 14px; color: #566173 }
+.figures div { background: #f2f5f9; border-radius: 6px; padding: 8px 10px; color: #566173 }
 .figures b { display: block; font-size: 20px; color: #1c2430 }
 svg { width: 100%; font-size: 12px } line { stroke: #dfe4ec } .note { fill: #566173 }
 .fault { fill: #c62828 } .recovery { fill: #00796b } .version { fill: #3566c4 }
@@ -37,6 +38,8 @@ i { display: block; width: 9px; height: 9px; background: #b9cde6 }
 i.idle { background: #eceff3 } i.process { background: #f5a000 } i.drained { background: #8e44ad }
 i.silent { background: #c62828 } i.retired { background: #1c2430 }
 i.coordinator { outline: 2px solid #00796b; z-index: 1 }
+.rows { max-height: 640px; overflow: auto } .rows th { position: sticky; top: 0; background: #fff }
+@media print { .rows { max-height: none } }
 table { border-collapse: collapse; width: 100% } th { color: #566173 }
 td, th { text-align: left; vertical-align: top; padding: 3px 16px 3px 0;
          overflow-wrap: break-word; border-bottom: 1px solid #dfe4ec }
@@ -72,9 +75,9 @@ std::string render_table(const char* title, const Row& head, const std::vector<R
     html += fmt::format("<p>The last {} of {}. <code>pset log</code> has all.</p>\n", kMostRows,
                         rows.size());
   }
-  html += "<table>" + render_row(head, "th");
+  html += "<div class=\"rows\"><table>" + render_row(head, "th");
   for (size_t row = first; row < rows.size(); ++row) html += render_row(rows[row], "td");
-  return html + "</table>\n";
+  return html + "</table></div>\n";
 }
 
 std::string render_heading(const Chronicle& story) {
@@ -173,6 +176,26 @@ std::string render_rack(const Chronicle& story, const Rack& rack) {
                      hit ? "hit" : "", escape_html(rack.name), columns, cells);
 }
 
+// In a long job nearly every node has had some fault, and the map no longer singles any out.
+std::string render_worst_hosts(const Chronicle& story) {
+  constexpr size_t kMostHosts = 5;
+  constexpr size_t kFewFaults = 2;
+  std::map<std::string_view, size_t> counts;
+  for (const Fault& fault : story.faults) {
+    for (const std::string& host : fault.hosts) ++counts[host];
+  }
+  std::vector<std::pair<std::string_view, size_t>> hosts(counts.begin(), counts.end());
+  std::ranges::stable_sort(hosts, std::greater(), [](const auto& host) { return host.second; });
+  std::vector<std::string> worst;
+  for (const auto& [host, count] : hosts) {
+    if (count > kFewFaults && worst.size() < kMostHosts)
+      worst.push_back(fmt::format("{} ({})", host, count));
+  }
+  return worst.empty()
+             ? ""
+             : fmt::format("<p>The most faults were on {}.</p>\n", escape_html(list_some(worst)));
+}
+
 std::string render_rack_map(const Chronicle& story) {
   std::array<size_t, kLooks.size()> counts{};
   for (const NodeStory& node : story.nodes) ++counts.at(static_cast<size_t>(node.state));
@@ -183,7 +206,7 @@ std::string render_rack_map(const Chronicle& story) {
   }
   html += R"(<span><i class="coordinator"></i>last coordinator</span></div><div class="racks">)";
   for (const Rack& rack : racks_of(story)) html += render_rack(story, rack);
-  return html + "</div>\n";
+  return html + "</div>\n" + render_worst_hosts(story);
 }
 
 std::string describe_outage(const std::optional<Duration>& outage) {

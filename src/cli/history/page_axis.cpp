@@ -29,10 +29,13 @@ int TimeAxis::x_of(Duration time) const {
 
 std::string TimeAxis::render(int top, int bottom) const {
   std::string svg;
-  for (Duration at{}; at <= span_; at += tick_step(span_)) {
+  const Duration step = tick_step(span_);
+  constexpr std::chrono::days kDay(1);
+  for (Duration at{}; at <= span_; at += step) {
     svg += fmt::format(R"(<line x1="{0}" x2="{0}" y1="{1}" y2="{2}"/>)"
                        R"(<text class="note" x="{0}" y="{3}" text-anchor="middle">{4}</text>)",
-                       x_of(begin_ + at), top, bottom, bottom + 14, rough_duration(at));
+                       x_of(begin_ + at), top, bottom, bottom + 14,
+                       step >= kDay ? counted(at / kDay, "day") : rough_duration(at));
   }
   return svg;
 }

@@ -17,9 +17,16 @@ constexpr size_t kMostSetLanes = 8;
 struct Mark {
   double weight = 0;  // of the weightiest event here
   std::string title;  // likewise
+  double total = 0;   // of all events here
   size_t events = 0;
 };
 using Lane = std::map<int, Mark>;  // by x
+
+// What a bar's height shows. A long job has events at every mark, and then only sums tell them
+// apart.
+double sum_of(const Mark& mark) { return mark.total; }
+double log_of_sum(const Mark& mark) { return std::log1p(mark.total); }
+double greatest_of(const Mark& mark) { return mark.weight; }
 
 class Timeline {
  public:
@@ -40,6 +47,7 @@ class Timeline {
  private:
   void add(Lane& lane, Duration time, double weight, const std::string& title) const {
     Mark& mark = lane[kLeft + (axis_.x_of(time) - kLeft) / kMarkWidth * kMarkWidth];
+    mark.total += weight;
     if (mark.events++ > 0 && weight <= mark.weight) return;
     mark.weight = weight;
     mark.title = fmt::format("+{}: {}", rough_duration(time - story_.begin), title);
@@ -49,22 +57,35 @@ class Timeline {
     Lane faults;
     Lane recoveries;
     Lane pending;
-    uint64_t most = 0;
     Duration longest{};
     for (const Fault& fault : story_.faults) {
-      most = std::max(most, fault.processes);
-      add(faults, fault.time, std::log1p(fault.processes), fault.what);
+      add(faults, fault.time, static_cast<double>(fault.processes), fault.what);
       if (fault.recovery.pending()) add(pending, fault.time, 1, fault.what);
       const auto& [state, taken] = fault.recovery;
       if (state != Recovery::State::kRecovered) continue;
       longest = std::max(longest, taken);
       add(recoveries, fault.time, taken.count() + 1, "met again after " + rough_duration(taken));
     }
-    draw("processes lost", most == 0 ? "none" : fmt::format("up to {}, log scale", most), faults,
-         "fault", kBarsHeight);
+    draw_losses(faults);
     draw("recovery time", recoveries.empty() ? "none" : "up to " + rough_duration(longest),
-         recoveries, "recovery", kBarsHeight);
+         recoveries, "recovery", kBarsHeight, greatest_of);
     if (!pending.empty()) draw("not recovered", "", pending, "fault", kLaneHeight);
+  }
+
+  // Beside a lost rack, a single crash would not show on a plain scale.
+  void draw_losses(const Lane& faults) {
+    constexpr double kWidestPlainRange = 20;
+    double least = HUGE_VAL;
+    double most = 0;
+    for (const auto& [x, mark] : faults) {
+      least = std::min(least, mark.total);
+      most = std::max(most, mark.total);
+    }
+    const bool is_wide = most > kWidestPlainRange * least;
+    draw(
+        "processes lost",
+        faults.empty() ? "none" : fmt::format("up to {:.0f}{}", most, is_wide ? ", log scale" : ""),
+        faults, "fault", kBarsHeight, is_wide ? log_of_sum : sum_of);
   }
 
   // The largest sets get a lane each, and the rest share one. Declared worlds have their own
@@ -89,7 +110,7 @@ class Timeline {
   }
 
   void draw(const std::string& name, const std::string& note, const Lane& lane, const char* style,
-            int height) {
+            int height, double (*size_of)(const Mark&) = log_of_sum) {
     const int base = top_ += height;
     lanes_ += fmt::format(
         R"(<line x1="{0}" x2="{1}" y1="{2}" y2="{2}"/><text x="{3}" y="{4}" text-anchor="end">{5})"
@@ -97,9 +118,9 @@ class Timeline {
         kLeft, kLeft + TimeAxis::kWidth + kMarkWidth, base, kLeft - 10,
         base - (note.empty() ? 5 : 36), lane_label(name), base - 20, escape_html(note));
     double heaviest = 0;
-    for (const auto& [x, mark] : lane) heaviest = std::max(heaviest, mark.weight);
+    for (const auto& [x, mark] : lane) heaviest = std::max(heaviest, size_of(mark));
     for (const auto& [x, mark] : lane) {
-      const int bar = std::max(3, static_cast<int>((height - 8) * mark.weight / heaviest));
+      const int bar = std::max(3, static_cast<int>((height - 8) * size_of(mark) / heaviest));
       lanes_ += fmt::format(
           R"(<rect class="{}" x="{}" y="{}" width="{}" height="{}"><title>{}{}</title></rect>)",
           style, x, base - bar, kMarkWidth, bar, escape_html(mark.title),
