@@ -78,6 +78,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [launcher](launcher.md): Deciding whose fault a rank's death was.
 - [the-launchers-rules](the-launchers-rules.md): Which process is the program, and what a rank leaves running.
 - [one-verdict](one-verdict.md): One verdict for each rank.
+- [slow-nodes](slow-nodes.md): Naming a slow node.
 - [retries-and-bad-nodes](retries-and-bad-nodes.md): Failed restarts and bad nodes.
 - [hangs](hangs.md): Noticing a hang.
 - [finished-nodes](finished-nodes.md): Why a world outlives the nodes that have finished.

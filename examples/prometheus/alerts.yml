@@ -35,6 +35,11 @@ groups:
         for: 5m
         annotations:
           summary: Many nodes do not answer. Retire the dead ones.
+      - alert: PsetNodeSlow
+        expr: max by (job) (pset_slow_nodes and on (job, instance) pset_in_touch == 1) > 0
+        for: 10m
+        annotations:
+          summary: A node is slower than the others. pset status says which, and why.
       - alert: PsetDiskFailing
         expr: pset_disk_failing == 1
         for: 1m

@@ -16,6 +16,7 @@ tests:
       - {series: 'pset_emptied_sets{job="well", instance="b"}', values: 1x20}
       - {series: 'pset_spare_processes{job="well", instance="b"}', values: 0x20}
       - {series: 'pset_stuck_meetings{job="well", instance="b"}', values: 1x20}
+      - {series: 'pset_slow_nodes{job="well", instance="b"}', values: 1x20}
       - {series: 'pset_late_nodes{job="well", instance="b"}', values: 4x20}
       - {series: 'pset_roster_nodes{job="well", instance="b"}', values: 10x20}
       - {series: 'pset_in_touch{job="ill", instance="c"}', values: 1x20}
@@ -24,6 +25,7 @@ tests:
       - {series: 'pset_emptied_sets{job="ill", instance="c"}', values: 1x20}
       - {series: 'pset_spare_processes{job="ill", instance="c"}', values: 0x20}
       - {series: 'pset_stuck_meetings{job="ill", instance="c"}', values: 1x20}
+      - {series: 'pset_slow_nodes{job="ill", instance="c"}', values: 1x20}
       - {series: 'pset_late_nodes{job="ill", instance="c"}', values: 4x20}
       - {series: 'pset_roster_nodes{job="ill", instance="c"}', values: 10x20}
       - {series: 'pset_in_touch{job="split", instance="d"}', values: 0x20}
@@ -64,6 +66,12 @@ tests:
           - exp_labels: {job: ill}
             exp_annotations:
               summary: Many nodes do not answer. Retire the dead ones.
+      - alertname: PsetNodeSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: ill}
+            exp_annotations:
+              summary: A node is slower than the others. pset status says which, and why.
       - alertname: PsetDiskFailing
         eval_time: 15m
         exp_alerts:

@@ -26,6 +26,12 @@ class Page {
       text_ += fmt::format("pset_{}{} {}\n", name, label, value);
     }
   }
+  // `labels` is as it stands between the braces.
+  void labelled(std::string_view name, const Samples& samples, std::string_view help) {
+    if (!samples.empty()) declare(name, "gauge", help);
+    for (const auto& [labels, value] : samples)
+      text_ += fmt::format("pset_{}{{{}}} {}\n", name, labels, value);
+  }
   void counter(std::string_view name, uint64_t value, std::string_view help) {
     add(fmt::format("{}_total", name), "counter", value, help);
   }
@@ -133,6 +139,33 @@ void add_worlds(Page& page, const admin::Status& status) {
       });
 }
 
+std::string escape_label(std::string_view text) {
+  std::string escaped;
+  for (const char c : text) {
+    if (c == '\\' || c == '"' || c == '\n') escaped += '\\';
+    escaped += c == '\n' ? 'n' : c;
+  }
+  return escaped;
+}
+
+void add_slow_nodes(Page& page, const admin::Status& status) {
+  Bitmap nodes;
+  Page::Samples samples;
+  for (const WorldRecord& world : status.worlds) {
+    if (world.end || !world.state.current || status.ended || status.ending) continue;
+    for (const auto& [node, spell] : world.state.speeds.slow) {
+      if (node.value >= status.roster.size()) continue;
+      nodes.set(node);
+      std::string labels = fmt::format(R"(node="{}",host="{}")", node.value,
+                                       escape_label(status.roster[node.value].host.name));
+      if (status.declares_worlds) labels += fmt::format(R"(,world="{}")", world.name());
+      samples.emplace_back(std::move(labels), spell.slowness.percent);
+    }
+  }
+  page.gauge("slow_nodes", nodes.count(), "Nodes that are slower than the others of their world.");
+  page.labelled("slow_node_percent", samples, "By how much each was slower when it was named.");
+}
+
 std::string response(std::string_view status, std::string_view body) {
   return fmt::format(
       "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
@@ -154,6 +187,7 @@ std::string metrics_response(std::string_view request, const admin::Status& stat
     add_directory(page, status);
     add_repair(page, last_repair);
     add_worlds(page, status);
+    add_slow_nodes(page, status);
   }
   return response("200 OK", page.text());
 }

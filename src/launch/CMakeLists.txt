@@ -1,8 +1,8 @@
 pset_library(launch pset::static pset_fence pset_flush pset_storage pset_wire Threads::Threads util
              PkgConfig::hwloc)
 # These folders still include one another, so they are one library.
-foreach(folder ../os ../proctrack ../wrapper affinity policy pmi environment stdio membership world
-               node)
+foreach(folder ../os ../proctrack ../wrapper affinity policy pmi environment stdio membership speed
+               world node)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)
   target_sources(pset_launch PRIVATE ${sources})
 endforeach()

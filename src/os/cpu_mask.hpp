@@ -17,10 +17,10 @@ class CpuMask {
     for (const uint32_t cpu : cpus) CPU_SET_S(cpu, sizeof sets_, sets_.data());
   }
 
-  // Those on which this thread may run, in rising order.
-  [[nodiscard]] static std::vector<uint32_t> allowed() {
+  // Those on which that thread may run, in rising order. The default is the caller.
+  [[nodiscard]] static std::vector<uint32_t> allowed(pid_t thread = 0) {
     CpuMask mask({});
-    sched_getaffinity(0, sizeof mask.sets_, mask.sets_.data());
+    sched_getaffinity(thread, sizeof mask.sets_, mask.sets_.data());
     std::vector<uint32_t> cpus;
     for (uint32_t cpu = 0; cpu < kMaxCpus; ++cpu) {
       if (CPU_ISSET_S(cpu, sizeof mask.sets_, mask.sets_.data())) cpus.push_back(cpu);

@@ -69,7 +69,8 @@ ProcessState state_in(const std::string& file, pid_t thread) {
           .ignored = static_cast<uint32_t>(field(33)),
           .blocked = static_cast<uint32_t>(field(32)),
           .wait_status = static_cast<int>(field(52)),
-          .code_bytes = field(27) - field(26)};
+          .code_bytes = field(27) - field(26),
+          .cpu_ticks = field(14) + field(15) + field(16) + field(17)};
 }
 
 }  // namespace
@@ -78,11 +79,13 @@ std::string contents_of(const std::string& path) { return read_whole(path).value
 
 bool is_gone(pid_t pid) { return getsid(pid) < 0 && errno == ESRCH; }
 
+Processes threads_of(pid_t pid) { return numbers_in(fmt::format("/proc/{}/task", pid)); }
+
 ProcessState state_of(pid_t pid) {
   const ProcessState first = state_in(fmt::format("/proc/{}/stat", pid), pid);
   if (!first.dead) return first;
   // The first thread may have left the others to work on.
-  const Processes threads = numbers_in(fmt::format("/proc/{}/task", pid));
+  const Processes threads = threads_of(pid);
   if (!threads.is_whole && !is_gone(pid)) return {.unknown = true, .session = first.session};
   for (const pid_t thread : threads) {
     const ProcessState other = state_in(fmt::format("/proc/{}/task/{}/stat", pid, thread), thread);
@@ -93,8 +96,7 @@ ProcessState state_of(pid_t pid) {
 
 Processes children_of(pid_t pid, Threads threads) {
   if (pid == 0) return {};
-  const Processes parents =
-      threads == Threads::kFirst ? Processes{{pid}} : numbers_in(fmt::format("/proc/{}/task", pid));
+  const Processes parents = threads == Threads::kFirst ? Processes{{pid}} : threads_of(pid);
   Processes children;
   const auto note_failure = [&](pid_t thread) {
     // That needs no descriptor.

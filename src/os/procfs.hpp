@@ -27,6 +27,7 @@ struct ProcessState {
   uint32_t blocked = 0;  // likewise, by its first thread
   int wait_status = 0;   // of one that is dying; 0 if that is hidden or not yet settled
   uint64_t code_bytes = 0;
+  uint64_t cpu_ticks = 0;  // used by it and by the children that it has reaped
 };
 
 struct Processes {
@@ -47,6 +48,7 @@ enum class Threads : uint8_t { kAll, kFirst };
 // Its parent has reaped it. This look needs no file, and can't fail.
 [[nodiscard]] bool is_gone(pid_t pid);
 [[nodiscard]] ProcessState state_of(pid_t pid);
+[[nodiscard]] Processes threads_of(pid_t pid);
 [[nodiscard]] Processes children_of(pid_t pid, Threads threads = Threads::kAll);
 // The process, and then all its descendants.
 [[nodiscard]] Processes family_of(pid_t pid, Threads threads = Threads::kAll);

@@ -268,8 +268,10 @@ class Server {
     return fail(PSET_CONFLICT, "a member of {} has no rank in {}", asked.set, to_string(world));
   }
 
-  [[nodiscard]] Result<> complete(WorldNote& note) const {
+  [[nodiscard]] Result<> complete(WorldNote& note, NodeId node) const {
     const WorldState& world = record_of(note.world).state;
+    if (const auto* speed = std::get_if<SpeedNote>(&note.what))
+      return world.speeds.check(node, *speed);
     if (const auto* asked = std::get_if<RestartAsked>(&note.what))
       return check_reason(asked->reason);
     if (auto* asked = std::get_if<SignalAsked>(&note.what)) {
@@ -287,7 +289,8 @@ class Server {
   }
 
   Result<> carry_out(const Request& request, WorldNote note) {
-    return check_world(request, note.world).and_then([&] { return complete(note); }).map([&] {
+    const auto completed = [&] { return complete(note, request.node); };
+    return check_world(request, note.world).and_then(completed).map([&] {
       batch_.writer().add({.note = WorldNote{note.world, note.what, request.node}});
       // Those launchers are no members, and so can't ask for a version themselves.
       if (!record_of(note.world).state.in_place || !std::holds_alternative<RestartAsked>(note.what))

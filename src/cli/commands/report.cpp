@@ -22,6 +22,8 @@ std::string describe_cost(const Chronicle& story) {
   if (const auto lost = story.lost_work()) text += "; work lost " + rough_duration(*lost);
   if (const auto share = story.share_of_faults())
     text += fmt::format("; faults took {:.1f}% of the run", 100 * *share);
+  if (!story.slow.empty())
+    text += fmt::format("; a node was slow for {:.1f}% of the run", 100 * story.share_slow());
   return text;
 }
 
@@ -67,6 +69,19 @@ Json worlds_of(const Chronicle& story) {
   return worlds;
 }
 
+Json describe_slow_nodes(const Chronicle& story) {
+  Json spells = Json::array();
+  for (const SlowStory& spell : story.slow) {
+    spells.push_back({{"time", format_time(spell.from)},
+                      {"duration_ms", milliseconds(spell.until - spell.from)},
+                      {"node", spell.node.value},
+                      {"host", spell.host},
+                      {"world", spell.world},
+                      {"why", spell.why}});
+  }
+  return spells;
+}
+
 Json summarize(const Chronicle& story, const std::string& file) {
   Json faults = Json::array();
   for (const Fault& fault : story.faults) {
@@ -99,6 +114,8 @@ Json summarize(const Chronicle& story, const std::string& file) {
           {"meetings", story.meetings},
           {"shares", shares_of(story)},
           {"worlds", worlds_of(story)},
+          {"slow", describe_slow_nodes(story)},
+          {"slow_share", story.share_slow()},
           {"faults", std::move(faults)}};
 }
 

@@ -8,6 +8,7 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/commands/status_questions.hpp"
+#include "cli/commands/status_slow_nodes.hpp"
 #include "cli/history/job_log.hpp"
 #include "cli/node_names.hpp"
 #include "cli/observer.hpp"
@@ -203,6 +204,7 @@ std::string render_nodes(const Json& job) {
     if (!nodes.empty()) text += line(key, named("node", nodes)) + render_hosts(hosts);
     if (nodes.empty() && key == "stragglers") text += line(key, "none");
   }
+  for (const std::string& slow : render_slow_nodes(job["slow"])) text += line("slow", slow);
   for (const Json& group : job["arp_waits"]) {
     text += line("ARP wait", fmt::format("kept by {}: {}", named("node", text_of(group["nodes"])),
                                          text_of(group["why"]))) +
@@ -356,6 +358,7 @@ Json describe_job(const Daemon& daemon) {
             {"absent", hosts_of(status.roster, status.absent)},
             {"drained", hosts_of(status.roster, status.drained)},
             {"retired", hosts_of(status.roster, retired)}}},
+          {"slow", describe_slow_nodes(status)},
           {"arp_waits", describe_arp_waits(status)},
           {"held", status.held},
           {"world", describe_attempt(status)},

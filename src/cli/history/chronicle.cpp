@@ -31,6 +31,12 @@ class Chronicler {
     for (const auto& [name, set] : story_.sets) story_.meetings += view().all_meetings(name);
     close_nodes();
     judge();
+    story_.slow = slow_.all();
+    for (Chronicle& world : story_.worlds) {
+      std::ranges::copy_if(
+          story_.slow, std::back_inserter(world.slow),
+          [&](const SlowStory& spell) { return world.world && spell.world == world.world->name; });
+    }
     return std::move(story_);
   }
 
@@ -45,6 +51,7 @@ class Chronicler {
     if (event.kind == EventKind::kBegin) story_.begin = event.time;
     const Duration before = std::exchange(story_.last, std::max(story_.last, event.time));
     story_.nodes.resize(replay_.roster().seats());
+    slow_.advance(event, replay_);
     switch (event.kind) {
       case EventKind::kProgress:
         work_.advance(event.time, *event.change, view());
@@ -69,6 +76,7 @@ class Chronicler {
         ledger_of(event.about).forget_outage();
         return work_.advance(event.time, *event.change, view());
       case EventKind::kExit:
+      case EventKind::kSpeed:
         return;
       case EventKind::kWorld:
         if (event.change && event.change->in_memory &&
@@ -380,6 +388,7 @@ class Chronicler {
   FaultLedger faults_{replay_};
   WorldStories worlds_{replay_};
   WorkLedger work_;
+  SlowSpells slow_;
   std::pair<Duration, Duration> unheard_;  // from the entry before the last election until that
 };
 

@@ -11,6 +11,7 @@
 #include "agreement/entry.hpp"
 #include "cli/history/lost_work.hpp"
 #include "cli/history/recoveries.hpp"
+#include "cli/history/slow_spells.hpp"
 #include "cli/world_list.hpp"
 #include "directory/repair_stages.hpp"
 
@@ -98,6 +99,7 @@ struct Chronicle {
   Duration down{};                                     // for up to so long the daemons were down
   std::map<std::string, std::vector<Commit>> commits;  // by set, in order
   std::vector<Milestone> milestones;
+  std::vector<SlowStory> slow;
   std::map<std::string, SetStory> sets;
   std::vector<NodeStory> nodes;   // by NodeId
   std::vector<Chronicle> worlds;  // by name. They have no nodes, spares or worlds of their own
@@ -113,6 +115,8 @@ struct Chronicle {
   [[nodiscard]] std::optional<Duration> lost_work() const;
   // The part of the run that went on outages, and on the work that their faults undid.
   [[nodiscard]] std::optional<double> share_of_faults() const;
+  // The part of the run in which some node was named as slow. It overlaps the TimeShares.
+  [[nodiscard]] double share_slow() const;
   // Faults whose recoveries overlap count once. Work that nothing shows to be lost is useful. In
   // this and in share_of_faults(), declared worlds count by their ranks and lifetimes.
   [[nodiscard]] TimeShares time_shares() const;

@@ -81,6 +81,10 @@ std::optional<double> Chronicle::share_of_faults() const {
   return std::chrono::duration<double>(total) / (last - begin);
 }
 
+double Chronicle::share_slow() const {
+  return last <= begin ? 0 : std::chrono::duration<double>(time_covered(slow)) / (last - begin);
+}
+
 TimeShares Chronicle::time_shares() const {
   if (!worlds.empty()) return shares_of_worlds(*this);
   if (last <= begin) return {};

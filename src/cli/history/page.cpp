@@ -28,7 +28,7 @@ p { margin: 4px 0 10px; color: #566173 }
 svg { width: 100%; font-size: 12px } line { stroke: #dfe4ec } .note { fill: #566173 }
 .fault { fill: #c62828 } .recovery { fill: #00796b } .version { fill: #3566c4 }
 .milestone { fill: #566173 } polyline { fill: none; stroke: #3566c4; stroke-width: 1.5 }
-.memory { fill: #fff; stroke: #3566c4 }
+.memory { fill: #fff; stroke: #3566c4 } .slow { fill: #8e44ad; opacity: 0.3 }
 .life { fill: #d3e0f2 } .life.failed { fill: #f6c3c0 } .life.short { fill: #fbd38d }
 .commits { stroke: #3566c4 } .faults { stroke: #c62828; stroke-width: 2.5 }
 .racks div { font-size: 10px; color: #566173 } .racks .hit { color: #c62828; font-weight: bold }
@@ -251,6 +251,16 @@ std::string render_table_of_worlds(const Chronicle& story) {
       {"Name", "State", "Ranks", "Time", "Restarts", "Work lost", "Useful", "Status"}, rows);
 }
 
+std::string render_slow_nodes(const Chronicle& story) {
+  std::vector<Row> rows;
+  for (const SlowStory& spell : story.slow) {
+    rows.push_back({format_time(spell.from), rough_duration(spell.until - spell.from), spell.host,
+                    spell.world, spell.why});
+  }
+  const Row head{"Named at", "For", "Host", "World", "Why"};
+  return rows.empty() ? "" : render_table("Slow nodes", head, rows);
+}
+
 std::string render_tables(const Chronicle& story) {
   std::vector<Row> faults;
   for (const Fault& fault : story.faults) {
@@ -275,7 +285,7 @@ std::string render_tables(const Chronicle& story) {
              "Faults",
              {"Logged at", "Hosts", "What", "Ranks", "New versions", "Recovery", "Work lost"},
              faults) +
-         render_table_of_worlds(story) + render_stages(story) +
+         render_table_of_worlds(story) + render_stages(story) + render_slow_nodes(story) +
          render_table("Elections and operators", {"Logged at", "What"}, milestones) +
          (sets.empty() && !worlds.empty()
               ? ""

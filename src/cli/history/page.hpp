@@ -41,6 +41,9 @@ class TimeAxis {
   Duration span_;
 };
 
+// That world's slow spells, as SVG. Those that touch each other share a band.
+[[nodiscard]] std::string render_slow_bands(const Chronicle& story, const std::string& world,
+                                            const TimeAxis& axis, int top, int height);
 // As HTML, cut to fit left of the axis.
 [[nodiscard]] std::string lane_label(const std::string& name);
 // Safe as an element's text and in a quoted attribute.

@@ -26,8 +26,9 @@ class Picture {
     return fmt::format(
         R"(<p>{0}</p><svg viewBox="0 0 {1} {2}" role="img" aria-label="Checkpoints of {0}">)"
         "{3}{4}{5}{6}</svg>\n",
-        escape_html(set_), TimeAxis::kFullWidth, kTop + kHeight + 28, axes(), line(),
-        commit_marks(), fault_marks());
+        escape_html(set_), TimeAxis::kFullWidth, kTop + kHeight + 28,
+        render_slow_bands(story_, set_, axis_, kTop, kHeight) + axes(), line(), commit_marks(),
+        fault_marks());
   }
 
  private:
@@ -105,6 +106,30 @@ class Picture {
 
 }  // namespace
 
+std::string render_slow_bands(const Chronicle& story, const std::string& world,
+                              const TimeAxis& axis, int top, int height) {
+  struct Band {
+    int left;
+    int right;
+    const SlowStory* first;
+  };
+  std::vector<Band> bands;
+  for (const SlowStory& spell : story.slow) {
+    if (spell.world != world) continue;
+    const int left = axis.x_of(spell.from);
+    if (bands.empty() || left > bands.back().right) bands.push_back({left, left + 2, &spell});
+    bands.back().right = std::max(bands.back().right, axis.x_of(spell.until));
+  }
+  std::string svg;
+  for (const auto& [left, right, first] : bands) {
+    svg += fmt::format(R"(<rect class="slow" x="{}" y="{}" width="{}" height="{}">)"
+                       "<title>{} was slow: {}</title></rect>",
+                       left, top, right - left, height, escape_html(first->host),
+                       escape_html(first->why));
+  }
+  return svg;
+}
+
 std::string render_shares(const Chronicle& story) {
   const TimeShares shares = story.time_shares();
   std::string text =
@@ -112,6 +137,10 @@ std::string render_shares(const Chronicle& story) {
                   100 * shares.useful, story.worlds.empty() ? "run" : "worlds' time on their ranks",
                   100 * shares.redone, 100 * shares.restarting);
   if (shares.down > 0) text += fmt::format(", and {:.1f}% down", 100 * shares.down);
+  if (!story.slow.empty()) {
+    text += fmt::format(". Some node was slow for {:.1f}% of the run, which is shaded in violet",
+                        100 * story.share_slow());
+  }
   return fmt::format("<p><b>{}.</b></p>\n", text);
 }
 

@@ -51,7 +51,9 @@ std::string render_lane(const Chronicle& world, const TimeAxis& axis, int top) {
       R"(y="{6}" width="{7}" height="{8}"><title>{9}: {4}, {10}</title></rect>{11}{12})",
       failed ? "fault" : "", TimeAxis::kLeft - 10, top + kBarHeight - 1, lane_label(facts.name),
       to_text(facts.phase), left, top, std::max(axis.x_of(world.last) - left, 2), kBarHeight,
-      escape_html(facts.name), counted(facts.restarts, "restart"), render_commits(world, axis, top),
+      escape_html(facts.name), counted(facts.restarts, "restart"),
+      render_slow_bands(world, facts.name, axis, top, kBarHeight) +
+          render_commits(world, axis, top),
       render_faults(world, axis, top));
 }
 

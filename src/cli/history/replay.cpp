@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cli/history/slow_spells.hpp"
 #include "cli/words.hpp"
 #include "flush/describe.hpp"
 #include "keep/machine.hpp"
@@ -137,9 +138,9 @@ std::string explain_exits(const std::vector<RankExit>& exits) {
 }  // namespace
 
 const char* to_text(EventKind kind) {
-  constexpr std::array kWords{"begin",    "version", "departure", "attach",  "meeting",
-                              "election", "roster",  "control",   "value",   "end",
-                              "world",    "exit",    "loss",      "progress"};
+  constexpr std::array kWords{"begin",    "version", "departure", "attach",   "meeting",
+                              "election", "roster",  "control",   "value",    "end",
+                              "world",    "exit",    "loss",      "progress", "speed"};
   return kWords.at(static_cast<size_t>(kind));
 }
 
@@ -383,6 +384,15 @@ std::vector<Event> Replay::explain(const Change& change) const {
     const bool is_hang = std::holds_alternative<HangSeen>(change.note->what);
     note_about(change.note->world.name, EventKind::kControl, std::move(why),
                is_hang ? kLauncher : kOperator);
+  }
+  if (const Slowness* slowness = slowness_in(change)) {
+    const bool is_slow = slowness->cause != Slowness::Cause::kNone;
+    note_about(change.note->world.name, EventKind::kSpeed,
+               fmt::format("node {} is {}slow in {}{}", change.note->node.value,
+                           is_slow ? "" : "no longer ", to_text(change.note->world),
+                           is_slow ? ": " + slowness->describe() : ""),
+               kLauncher);
+    events.back().nodes.set(change.note->node);
   }
   if (change.note && is_first_progress(*change.note))
     note_about(change.note->world.name, EventKind::kProgress,

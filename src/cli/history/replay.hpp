@@ -25,10 +25,11 @@ enum class EventKind {
   kControl,  // hold, release, drain
   kValue,    // kept for later meetings
   kEnd,
-  kWorld,    // why one of MPI has ended
-  kExit,     // of tasks
-  kLoss,     // of results or output
-  kProgress  // the first of an MPI world
+  kWorld,     // why one of MPI has ended
+  kExit,      // of tasks
+  kLoss,      // of results or output
+  kProgress,  // the first of an MPI world
+  kSpeed      // a node is slow, or no longer
 };
 [[nodiscard]] const char* to_text(EventKind kind);
 

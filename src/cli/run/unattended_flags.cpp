@@ -10,6 +10,8 @@ namespace {
 
 // Launchers look for progress ten times a second, and need an entry to share it.
 constexpr Duration kShortestLimit = std::chrono::seconds(1);
+// The kernel counts idle time in steps of 10 ms, and a window has 18 ticks.
+constexpr Duration kShortestSlowWindow = std::chrono::seconds(3);
 
 std::set<int> statuses_in(const std::string& text) {
   const Result<std::set<int>> statuses = parse_statuses(text);
@@ -40,6 +42,8 @@ std::vector<CLI::Option*> UnattendedFlags::add_to(CLI::App& app) {
                    "Run for the hosts in $PSET_LOST_HOSTS; new ranks wait until it succeeds"),
           add_duration(app, "--command-limit", watch_.command_limit,
                        "How long each of those three commands may take"),
+          add_duration(app, "--slow-window", watch_.slow_window,
+                       "Name a node that is slow for most of this time; 0 to measure nothing"),
           add_duration(app, "--retry-for", retry_for_,
                        "How long a world that fails soon after a fault is tried again"),
           add_text("--restart-on", restart_on_, "STATUSES",
@@ -61,6 +65,7 @@ std::vector<std::string> UnattendedFlags::words() const {
   add_text("--health-check", watch_.health_check);
   add_text("--fence-command", watch_.fence_command);
   add_time("--command-limit", watch_.command_limit, launch::Watch().command_limit);
+  add_time("--slow-window", watch_.slow_window, launch::Watch().slow_window);
   add_time("--retry-for", retry_for_, kDefaultRetryTime);
   add_text("--restart-on", restart_on_);
   return words;
@@ -82,6 +87,8 @@ void UnattendedFlags::check(bool in_place) const {
     throw Failure(PSET_BAD_ARGUMENT, "--progress-limit must be 0, or at least 1s");
   if (watch_.command_limit < kShortestLimit)
     throw Failure(PSET_BAD_ARGUMENT, "--command-limit must be at least 1s");
+  if (watch_.slow_window != Duration() && watch_.slow_window < kShortestSlowWindow)
+    throw Failure(PSET_BAD_ARGUMENT, "--slow-window must be 0, or at least 3s");
   statuses_in(restart_on_);
 }
 

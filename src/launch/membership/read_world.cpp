@@ -119,6 +119,7 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
     const Result<uint32_t> program = program_of(plan, local);
     if (!program) return tl::unexpected(program.error());
     local.program = *program;
+    world.self = NodeId(node_of(reader, slot_ids[slot]));
     world.local.push_back(std::move(local));
   }
   std::ranges::sort(world.local, {}, &LocalRank::rank);

@@ -35,6 +35,7 @@ struct Watch {
   std::string health_check;
   std::string fence_command;
   Duration command_limit = std::chrono::seconds(60);
+  Duration slow_window = std::chrono::seconds(90);  // over which a node is judged; 0 for never
 };
 
 // Paths in which "{world}" and "{node}" stand for those names. Each is empty unless it is given.

@@ -49,6 +49,7 @@ struct World {
               hosts)
 
   // The launcher's helpers get none of these.
+  NodeId self;                        // this node
   std::vector<uint32_t> ips;          // of those nodes' daemons
   View view;                          // at its meeting
   std::function<View()> latest_view;  // for any thread

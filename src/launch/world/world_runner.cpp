@@ -186,7 +186,10 @@ void WorldRunner::follow_rebuilds() {
 
 void WorldRunner::watch_over(const World& world) {
   watchdog_.reset();
-  if (!world.in_place) watchdog_.emplace(plan_, world, signs_, crew_, output_, current_time());
+  speed_watch_.reset();
+  if (world.in_place) return;
+  watchdog_.emplace(plan_, world, signs_, crew_, output_, current_time());
+  speed_watch_.emplace(plan_, world, crew_, current_time());
 }
 
 void WorldRunner::serve_watchdog() {
@@ -195,6 +198,7 @@ void WorldRunner::serve_watchdog() {
   const bool held_up = machine_.holds_up_ranks() || crew_.start_delay() != Duration() ||
                        (awaits_fence_ && plan_.in_place) ||
                        (keeper && keeper->is_restoring() && logged().current);
+  speed_watch_->serve(current_time(), supervision_, held_up);
   // Its age is counted from now, and the log had it before any version that it led to.
   for (const RankFailed& end : watchdog_->serve(current_time(), supervision_, held_up))
     events_.emplace_front(end);

@@ -12,6 +12,7 @@
 #include "launch/world/hang_watch.hpp"
 #include "launch/world/peer_waits.hpp"
 #include "launch/world/rank_group.hpp"
+#include "launch/world/speed_watch.hpp"
 #include "launch/world/start_checks.hpp"
 #include "os/signal_witness.hpp"
 
@@ -123,6 +124,7 @@ class WorldRunner {
   Gate gate_{plan_, node_.scratch, output_, events_};
   World rebuilt_;  // in place, the last that our ranks have met on
   std::optional<Watchdog> watchdog_;
+  std::optional<SpeedWatch> speed_watch_;  // whenever there is a watchdog
   JointExit joint_exit_{plan_};
   EarlyFinish early_finish_{plan_, machine_.world(), supervision_};
   PeerWaits peer_waits_{plan_, machine_.world(), crew_, supervision_};

@@ -168,6 +168,7 @@ def test_a_job_without_a_launched_world_refuses_commands_for_one(make_cluster, w
 @pytest.mark.parametrize("flags", [
     ["--progress-limit", "10ms"], ["--progress-limit", "soon"], ["--on-hang", "true"],
     ["--progress-output"], ["--health-check", ""], ["--command-limit", "0"],
+    ["--slow-window", "1s"],
     ["--restart-on", "0"], ["--restart-on", "256"], ["--restart-on", "some"]], ids=" ".join)
 def test_a_bad_flag_is_refused_before_anything_starts(start_world, flags):
     world = start_world(*flags)
