@@ -5,6 +5,7 @@
 
 #include "directory/wholeness.hpp"
 #include "planning/repair.hpp"
+#include "planning/short_worlds.hpp"
 
 namespace pset {
 namespace {
@@ -14,6 +15,9 @@ constexpr Duration kStartupGrace = std::chrono::milliseconds(2500);
 // Every epoch wakes every process, and nobody can meet on a set with a vacancy. So while the job
 // lacks processes, those that come get an epoch only this often.
 constexpr Duration kPartialFillGap = std::chrono::seconds(2);
+// A lost node is often back within seconds, and then no world need move away from its checkpoints.
+// The slots that have been given up also need time to come back as spares.
+constexpr Duration kWaitBeforePooling = std::chrono::seconds(5);
 
 Departed departure_of(ProcessId process, Cause cause) { return {{{process.value, 1, 1}}, cause}; }
 
@@ -59,6 +63,7 @@ void OpenBatch::depart_block(NodeId node, Cause cause) {
 
 void OpenBatch::settle() {
   state_.owes_epoch = false;
+  bool may_pool = false;
   if (std::exchange(unsettled_, false) && !directory_.ended()) {
     const Time startup_due = give_up_on_missing_ranks();
     Draft draft(directory_.view(), spent_);
@@ -73,18 +78,33 @@ void OpenBatch::settle() {
     }
     state_.review_at = std::min(state_.startup.is_under_way() ? startup_due : kNever,
                                 steady_time(verdict.next_chance));
+    may_pool = directory_.declares_worlds();
   }
   if (directory_.ended()) state_.review_at = kNever;
   writer_.close();
-  if (directory_.suspects().empty() || directory_.ended()) return;
+  if (directory_.ended()) return;
   const auto has_vacancy = [&](const auto& named) {
     const SetPointer set = directory_.view().find(named.first);
     return set && set->members.vacancies() != 0;
   };
-  if (state_.has_vacancy() && std::ranges::any_of(directory_.worlds(), has_vacancy) &&
-      free_suspects()) {
-    settle();
+  const bool needs_suspects = !directory_.suspects().empty() && state_.has_vacancy() &&
+                              std::ranges::any_of(directory_.worlds(), has_vacancy);
+  if ((needs_suspects && free_suspects()) || (may_pool && pool_slots())) settle();
+}
+
+// The givers' launchers bring those slots back as spares, as they do after a drain.
+bool OpenBatch::pool_slots() {
+  std::vector<ProcessId> given;
+  if (state_.has_vacancy() && !directory_.held())
+    given = slots_to_pool(directory_, moment_.late, spare_picker());
+  if (given.empty() || moment_.now >= state_.pool_at) {
+    state_.pool_at = kNever;
+    for (const ProcessId slot : given) depart(slot, Cause::kRejoined);
+    return !given.empty();
   }
+  if (state_.pool_at == kNever) state_.pool_at = moment_.now + kWaitBeforePooling;
+  state_.review_at = std::min(state_.review_at, state_.pool_at);
+  return false;
 }
 
 bool OpenBatch::free_suspects() {

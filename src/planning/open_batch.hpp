@@ -41,6 +41,8 @@ class OpenBatch {
  private:
   // Returns when it would, if that is still to come.
   Time give_up_on_missing_ranks();
+  // Takes slots from short worlds for other short ones, once that is due. False if it took none.
+  bool pool_slots();
   [[nodiscard]] Time steady_time(std::optional<Duration> wall_time) const;
 
   PlannerState& state_;

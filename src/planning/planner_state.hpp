@@ -44,7 +44,8 @@ struct PlannerState {
   bool owes_epoch = false;        // to processes that have come
   Time partial_fill_at{};         // the next, at the earliest
   Time no_swap_until;
-  Time review_at;  // when the passing of time alone may change a set
+  Time pool_at = kNever;  // when short worlds give up slots: see short_worlds.hpp
+  Time review_at;         // when the passing of time alone may change a set
 };
 
 }  // namespace pset

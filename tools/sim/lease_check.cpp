@@ -28,6 +28,10 @@ void LeaseCheck::committed(const Applied& applied, const Ledger& ledger, const S
   std::set<Machine> ousted;
   std::set<std::string> met;
   for (const Change& change : applied.batch.changes) {
+    // Launchers end a world only when its ranks are gone, or are to have no successors.
+    for (const EndWorld& ended : change.worlds_ended) {
+      if (ended.world.version != Version()) met_.erase(ended.world.name);
+    }
     for (const SetChange& changed : change.sets) {
       const std::string& name = changed.set.name;
       auto& members = members_[name];

@@ -1,6 +1,7 @@
 // Logs that released daemons wrote must mean today what they meant then, and still after their
 // first compaction.
 #include "base/address.hpp"
+#include "node/applier.hpp"
 #include "node/node.hpp"
 #include "storage/durable_log.hpp"
 #include "support/results.hpp"
@@ -69,9 +70,9 @@ class Upgrade : public testing::Test {
     EXPECT_EQ(directory.drained().count(), 1);
     EXPECT_TRUE(directory.drained().test(NodeId(1)));
     EXPECT_EQ(directory.committed_value("coupled"), 20);
-    EXPECT_EQ(directory.world().set, (SetName{"coupled", Version(2)}));
-    EXPECT_EQ(directory.world().signal_count, 2);
-    const MemoryCheckpoint kept = directory.in_memory().value_or(MemoryCheckpoint());
+    EXPECT_EQ(directory.only_world().state.set, (SetName{"coupled", Version(2)}));
+    EXPECT_EQ(directory.only_world().state.signal_count, 2);
+    const MemoryCheckpoint kept = directory.only_world().in_memory.value_or(MemoryCheckpoint());
     EXPECT_EQ(kept.id, (CheckpointId{Version(2), 2}));
     EXPECT_EQ(kept.fate, MemoryCheckpoint::Fate::kCommitted);
   }
@@ -152,9 +153,34 @@ TEST_F(Upgrade, FromFormat7) {
             std::vector<uint32_t>({1, 2, 3, 4}));
   EXPECT_EQ(expand(must(node_->history({"ocean", Version(2)}))->members.runs()),
             std::vector<uint32_t>({1, 2, 9, 10}));
-  EXPECT_EQ(directory.world().set, (SetName{"coupled", Version(2)}));
+  EXPECT_EQ(directory.only_world().state.set, (SetName{"coupled", Version(2)}));
   EXPECT_EQ(directory.committed_value("coupled"), 60);
   EXPECT_EQ(directory.processes().departure(ProcessId(3)), Cause::kNodeSilent);
+  ASSERT_NE(directory.world("coupled"), nullptr);
+  EXPECT_EQ(directory.world("coupled")->on_disk.value_or(WorldCheckpoint()).value, 60);
+}
+
+// The numbers are those of the fields in which format 7 had its one world.
+TEST(UpgradeOfASnapshot, MovesAllOfTheOneWorldIntoItsRecord) {
+  const SetName world{"coupled", Version(3)};
+  const WorldRecord old{.terms = {"coupled"},
+                        .state = {.set = world, .restarts = 2},
+                        .checkpoint = WorldCheckpoint{40},
+                        .on_disk = WorldCheckpoint{30},
+                        .in_memory = MemoryCheckpoint{world, {Version(3), 40}},
+                        .input = InputMark{9}};
+  std::string directory = encode(Directory());
+  codec::Writer fields(directory);
+  codec::write_field(fields, 23, old.input);
+  codec::write_field(fields, 28, old.in_memory);
+  codec::write_field(fields, 30, old.state);
+  codec::write_field(fields, 31, old.checkpoint);
+  codec::write_field(fields, 32, old.on_disk);
+  Snapshot snapshot;
+  codec::Writer(snapshot.state).add_bytes(1, directory);
+  const AppliedState state = must(state_of(snapshot));
+  ASSERT_NE(state.directory.world("coupled"), nullptr);
+  EXPECT_EQ(encode(*state.directory.world("coupled")), encode(old));
 }
 
 }  // namespace

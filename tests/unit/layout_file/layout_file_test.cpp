@@ -30,12 +30,75 @@ TEST(LayoutFile, IsReadAsWindowsSavesIt) {
   EXPECT_EQ(named_ranks(layout), 22);
 }
 
+TEST(LayoutFile, GivesEachCopyOfAWorldASetAndTheSameTerms) {
+  const Layout layout = parse_layout(R"(
+      end = "on-request"
+      [[set]]
+      name = "archive"
+      ranks = "0-1"
+      [[set]]
+      name = "all"
+      union = ["archive", "member.00"]
+      [[world]]
+      name = "member"
+      copies = 3
+      first = 2
+      count = 4
+      program = "model"
+      on_error = "end-job"
+      keep = "1.5K"
+      max_crashes = 2
+      retry_for = "1m"
+      restart_on = "70-79"
+      progress_limit = "15m"
+      progress_file = "{world}.log"
+      [[world]]
+      set = "archive"
+      service = true
+      keep = "0")",
+                                     "f")
+                            .value();
+  EXPECT_EQ(layout.end, JobEnd::kOnRequest);
+  ASSERT_EQ(layout.sets.size(), 5);
+  EXPECT_EQ(layout.sets[2].name, "member.02");
+  EXPECT_EQ(format_ranges(layout.sets[2].ranks), "10-13");
+  ASSERT_EQ(layout.worlds.size(), 4);
+  EXPECT_EQ(layout.worlds[2], (WorldTerms{.set = "member.02",
+                                          .program = "model",
+                                          .copy = 2,
+                                          .ends_job = true,
+                                          .limits = {1536, 2, 1min, "70-79", 15min, "{world}.log"},
+                                          .group = "member"}));
+  EXPECT_EQ(layout.worlds[3], (WorldTerms{.set = "archive", .service = true, .limits = {0}}));
+}
+
 TEST(LayoutFile, NamesTheLineAndKeyOfAMistake) {
+  const std::string world = "[[world]]\nname = 'w'\nfirst = 0\ncount = 2\n";
   const std::string set = "[[set]]\nname = 'a'\n";
   const std::string then = set + "ranks = '0'\n[[set]]\n";
   const std::pair<std::string, const char*> cases[] = {
       {"# nothing yet\n", "f is empty"},
       {"\nspares = ", "f:2: "},
+      {"end = 'never'\n" + world, "f:1: end: expected \"after-worlds\" or \"on-request\""},
+      {"end = 'after-worlds'", "f:1: end: the layout has no [[world]]"},
+      {"[[world]]\nranks = '0'", "f:1: name: every world needs a name"},
+      {"[[world]]\nname = 'w'", "f:1: ranks: a world needs ranks"},
+      {"[[world]]\nname = '..'\nranks = '0'", "f:2: name: a world's name goes into paths"},
+      {"[[world]]\nset = 'a'", "f:2: set: no set is named \"a\""},
+      {"[[world]]\nname = 'w'\nranks = '0'\ncopies = 2", "f:3: ranks: it can't go with copies"},
+      {"[[world]]\nname = 'w'\ncopies = 2\nfirst = 0\ncount = 2000000", "f:3: copies: the last"},
+      {world + "copies = 20000", "f:5: copies: a job has 16384 sets at most"},
+      {world + "set = 'a'", "f:2: name: it can't go with set"},
+      {world + "command = 'rm'", "f:5: command: unknown key"},
+      {world + "program = './model'", "f:5: program: the name \"./model\" may hold only"},
+      {world + "service = true", "f:5: service: a job of only services needs"},
+      {world + "keep = 'lots'", "f:5: keep: \"lots\" is no size"},
+      {world + "restart_on = '0'", "f:5: restart_on: it takes statuses from 1 to 255"},
+      {world + "progress_limit = '1ms'", "f:5: progress_limit: it must be 0s for none"},
+      {world + "[[world]]\nset = 'w'", "f:6: set: an earlier world has the same set"},
+      {world + "[[world]]\nname = 'v'\nranks = '1-2'", "f:7: ranks: rank 1 is also in the world w"},
+      {world + "[[world]]\nset = 'u'\n[[set]]\nname = 'u'\nunion = ['w']",
+       "f:5: ranks: rank 0 is also in the world w"},
       {"\nsets = 1", "f:2: sets: unknown key"},
       {"startup_limit = 60", "f:1: startup_limit: expected a duration"},
       {"startup_limit = '0s'", "f:1: startup_limit: it must be above 0"},
