@@ -79,7 +79,8 @@ struct RebuildCall {
   // As in pset_rebuild_any. The client then fills `name` in, for as long as some set has the
   // caller.
   std::optional<std::string> prefix;
-  Epoch searched;  // no set from up to this epoch has the caller
+  bool has_met = false;  // with a prefix: only a set that has met before will do
+  Epoch searched;        // no set from up to this epoch has the caller
 };
 struct OfferCall {
   std::string name;

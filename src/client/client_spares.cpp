@@ -12,9 +12,10 @@ namespace {
 // larger.
 class Choice {
  public:
-  explicit Choice(const View& view) : view_(view) {}
+  Choice(const View& view, bool has_met) : view_(view), has_met_(has_met) {}
 
   void consider(const Set& set) {
+    if (has_met_ && !weight(set).first) return;
     if (!best_ || std::tuple(weight(set), best_->id.name) > std::tuple(weight(*best_), set.id.name))
       best_ = &set;
   }
@@ -26,13 +27,15 @@ class Choice {
   }
 
   const View& view_;
+  bool has_met_;
   const Set* best_ = nullptr;
 };
 
-std::string find_set(const Session& session, ProcessId process, std::string_view prefix,
-                     Epoch searched) {
+std::string find_set(const Session& session, ProcessId process, const RebuildCall& call) {
+  const std::string_view prefix = *call.prefix;
+  const Epoch searched = call.searched;
   const View& view = session.replica.view();
-  Choice choice(view);
+  Choice choice(view, call.has_met);
   if (searched < view.epoch()) {
     view.for_each([&](const SetPointer& set) {
       if (set->epoch > searched && set->id.name.starts_with(prefix) &&
@@ -60,9 +63,8 @@ void Client::choose_set(OpenCall& open, RebuildCall& call) {
   const auto visit = std::ranges::find_if(attendance.visits(), [&](const Visit& one) {
     return one.set.name.starts_with(*call.prefix) && !attendance.is_called(one.set.name);
   });
-  std::string name = visit != attendance.visits().end()
-                         ? visit->set.name
-                         : find_set(session_, open.caller, *call.prefix, call.searched);
+  std::string name =
+      visit != attendance.visits().end() ? visit->set.name : find_set(session_, open.caller, call);
   call.searched = name.empty() ? session_.replica.view().epoch() : Epoch();
   if (name == call.name) return;
   if (open.meeting_name) attendance.end_call(call.name);

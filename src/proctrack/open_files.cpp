@@ -21,9 +21,9 @@ struct OpenFile {
   std::string info;    // the path of its file in fdinfo
 };
 
-std::vector<OpenFile> open_files() {
+std::vector<OpenFile> open_files(pid_t root) {
   std::vector<OpenFile> files;
-  for (const pid_t pid : family_of(getpid(), Threads::kFirst)) {
+  for (const pid_t pid : family_of(root, Threads::kFirst)) {
     if (pid == getpid()) continue;
     const fs::path process = fmt::format("/proc/{}", pid);
     std::error_code gone;
@@ -48,8 +48,8 @@ AnyIp address_in(const std::string& column) {
 
 }  // namespace
 
-std::optional<std::string> find_locked_file() {
-  for (const OpenFile& file : open_files()) {
+std::optional<std::string> find_locked_file(pid_t root) {
+  for (const OpenFile& file : open_files(root)) {
     if (file.target.starts_with("/dev/") || file.target.starts_with("/memfd:")) continue;
     if (contents_of(file.info).find("\nlock:") != std::string::npos) return file.target;
   }
@@ -59,7 +59,7 @@ std::optional<std::string> find_locked_file() {
 std::set<AnyIp> connected_addresses() {
   enum Column : uint8_t { kNear = 1, kFar = 2, kState = 3, kInode = 9 };
   std::set<std::string> targets;
-  for (OpenFile& file : open_files()) targets.insert(std::move(file.target));
+  for (OpenFile& file : open_files(getpid())) targets.insert(std::move(file.target));
   std::set<AnyIp> addresses;
   std::istringstream table(contents_of("/proc/net/tcp") + contents_of("/proc/net/tcp6"));
   for (std::string line; std::getline(table, line);) {

@@ -57,6 +57,8 @@ class Ranks {
   void warn(size_t position, int warning);
   // The rank's program, or else its first process; 0 if neither runs.
   [[nodiscard]] pid_t program_of(size_t position) const;
+  // All of the ranks' processes are below this one.
+  [[nodiscard]] pid_t root() const { return warden_->pid(); }
   // The end of their lease. Without one they are stopped, also after SIGCONT.
   void run_until(Time until);
   // Whether any rank has had that warning since it was last owed.

@@ -55,10 +55,11 @@ std::string widest_set(const Layout& layout, const RanksBySet& sets) {
 }
 
 // A set that the layout does not name may be published later, but then the world's set is too.
-void check_programs(const launch::Plan& plan, const RanksBySet& sets) {
-  if (!sets.contains(plan.set)) return;
-  Runs left = sets.at(plan.set);
-  for (const launch::Program& program : plan.programs) {
+void check_programs(const std::string& world, const std::vector<launch::Program>& programs,
+                    const launch::Plan& plan, const RanksBySet& sets) {
+  if (!sets.contains(world)) return;
+  Runs left = sets.at(world);
+  for (const launch::Program& program : programs) {
     if (program.set.empty()) return;
     if (!sets.contains(program.set)) throw unknown_name("set", program.set, plan.layout_sets);
     left = without(left, sets.at(program.set));
@@ -69,18 +70,48 @@ void check_programs(const launch::Plan& plan, const RanksBySet& sets) {
 }
 
 // A loss in such a set gives its other members new ranks in it, and so costs the checkpoint.
-void check_no_set_shrinks(const launch::Plan& plan, const Layout& layout, const RanksBySet& sets) {
-  if (!sets.contains(plan.set)) return;
+void check_no_set_shrinks(const std::string& world, const Layout& layout, const RanksBySet& sets) {
+  if (!sets.contains(world)) return;
   for (const LayoutSet& set : layout.sets) {
     const Runs& ranks = sets.at(set.name);
     if (set.repair != PSET_REPAIR_SHRINK || !set.parents.empty() ||
-        length(without(ranks, sets.at(plan.set))) == length(ranks)) {
+        length(without(ranks, sets.at(world))) == length(ranks)) {
       continue;
     }
     throw Failure(PSET_BAD_ARGUMENT,
                   "--keep can't restore a checkpoint once {0} has shrunk, since {0} has ranks of "
                   "the world; give it on_failure = \"replace\"",
                   set.name);
+  }
+}
+
+// A --program that no world of the layout names may be for one that `pset start` will.
+void plan_worlds(launch::Plan& plan, const Layout& layout, const RanksBySet& sets,
+                 uint64_t keep_bytes) {
+  if (plan.in_place) {
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "a program that is linked to the MPI library runs as its job's only world, so "
+                  "its layout can't have [[world]]");
+  }
+  plan.many_worlds = true;
+  for (const WorldTerms& world : layout.worlds) {
+    for (const launch::Program& program : plan.programs) {
+      const auto part = sets.find(program.set);
+      if (part != sets.end() &&
+          length(without(part->second, sets.at(world.set))) < length(part->second))
+        plan.parts_of_worlds[world.set].insert(program.set);
+    }
+    const std::vector<launch::Program> programs = plan.programs_for(world);
+    if (programs.empty() && !world.program.empty()) {
+      throw Failure(PSET_BAD_ARGUMENT, "the world {} needs --program {}=COMMAND", world.set,
+                    world.program);
+    }
+    if (programs.empty()) {
+      throw Failure(PSET_BAD_ARGUMENT, "the world {} names no program, so give a command after --",
+                    world.set);
+    }
+    check_programs(world.set, programs, plan, sets);
+    if (world.limits.keep.value_or(keep_bytes) != 0) check_no_set_shrinks(world.set, layout, sets);
   }
 }
 
@@ -125,7 +156,9 @@ std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::strin
           ->check(CLI::Range(1U, launch::kMaxSlots)),
       app.add_option("--set", set, "MPI_COMM_WORLD [the layout's last set that holds every rank]")
           ->type_name("NAME"),
-      app.add_option("--program", programs, "A shell command for one set's ranks; may be repeated")
+      app.add_option(
+             "--program", programs,
+             "A shell command for a set's ranks, or for the worlds that name it; may be repeated")
           ->type_name("SET=COMMAND")
           ->allow_extra_args(false),
       app.add_option("--keep", keep_bytes,
@@ -205,7 +238,10 @@ std::vector<launch::Program> LaunchFlags::all_programs(
 launch::Plan LaunchFlags::plan(const Layout& layout,
                                const std::vector<std::string>& program) const {
   const RanksBySet sets = ranks_by_set(layout);
-  launch::Plan plan{.set = set.empty() ? widest_set(layout, sets) : set,
+  const bool many_worlds = layout.declares_worlds();
+  if (many_worlds && !set.empty())
+    throw Failure(PSET_BAD_ARGUMENT, "--set is for a layout that has no [[world]]");
+  launch::Plan plan{.set = set.empty() && !many_worlds ? widest_set(layout, sets) : set,
                     .layout_ranks = named_ranks(layout),
                     .slots = slots,
                     .programs = all_programs(program),
@@ -219,10 +255,14 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
   plan.in_place = is_linked_to_library(plan.programs[0]);
   unattended.fill(plan);
   plan.files = paths.paths();
-  must(check_name(plan.set));
   for (const LayoutSet& named : layout.sets) plan.layout_sets.push_back(named.name);
-  check_programs(plan, sets);
-  if (keep_bytes != 0) check_no_set_shrinks(plan, layout, sets);
+  if (many_worlds) {
+    plan_worlds(plan, layout, sets, keep_bytes);
+    return plan;
+  }
+  must(check_name(plan.set));
+  check_programs(plan.set, plan.programs, plan, sets);
+  if (keep_bytes != 0) check_no_set_shrinks(plan.set, layout, sets);
   return plan;
 }
 

@@ -20,7 +20,8 @@ std::optional<End> EarlyFinish::serve(Time now, bool is_all_saved, Membership& m
   if (!ended_) return std::nullopt;
   Ended& ended = *ended_;
   // Our arrival stands if this node is lost, and the job must then not wait for its report.
-  if (ended.has_finished && is_all_saved) daemon_.set_stake(Stake::kNone);
+  // A node of many worlds keeps its stake, which is only for the members that it has at the end.
+  if (ended.has_finished && is_all_saved && !plan_.many_worlds) daemon_.set_stake(Stake::kNone);
   tell(now, ended, is_all_saved);
   if (!ended.stays_away || ended.has_ended_job) return std::nullopt;
   // Only slots that are in the set keep another world from beginning as the job ends.
@@ -29,20 +30,17 @@ std::optional<End> EarlyFinish::serve(Time now, bool is_all_saved, Membership& m
     membership.arrive(ended.ending);
     return std::nullopt;
   }
-  ended.has_ended_job = daemon_.notice().world.finished.count() >= world_.ranks_by_node().size();
+  ended.has_ended_job = logged().finished.count() >= world_.ranks_by_node().size();
   return ended.has_ended_job ? std::optional(End{0, "every rank has exited"}) : std::nullopt;
 }
 
 bool EarlyFinish::outlives_versions() const {
-  return is_current() && !daemon_.notice().world.dispensable.empty();
+  return is_current() && !logged().dispensable.empty();
 }
 
-bool EarlyFinish::lacks_nodes() const { return is_current() && daemon_.notice().world.lacks_nodes; }
+bool EarlyFinish::lacks_nodes() const { return is_current() && logged().lacks_nodes; }
 
-bool EarlyFinish::is_current() const {
-  const WorldState& logged = daemon_.notice().world;
-  return logged.set == world_.set && logged.current;
-}
+bool EarlyFinish::is_current() const { return logged().set == world_.set && logged().current; }
 
 std::optional<How> EarlyFinish::news(const Ended& ended, bool is_all_saved) const {
   // While the world has its version, our arrival asks for a new one, which ends it.

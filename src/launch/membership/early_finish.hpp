@@ -47,6 +47,7 @@ class EarlyFinish {
     Errand<Result<>> request;
   };
 
+  [[nodiscard]] const WorldState& logged() const { return daemon_.notice().state_of(plan_.set); }
   [[nodiscard]] bool is_current() const;
   [[nodiscard]] std::optional<RanksEnded::How> news(const Ended& ended, bool is_all_saved) const;
   void tell(Time now, Ended& ended, bool is_all_saved);

@@ -13,6 +13,8 @@ void Membership::open() {
 
 void Membership::hear(Event event) {
   if (auto* ended = std::get_if<JobEnded>(&event)) ended->in_our_world = lease().until == kNever;
+  // With many worlds, the node says why it leaves.
+  if (auto* unfit = std::get_if<Unfit>(&event); unfit && plan_.many_worlds) unfit->why.clear();
   events_.push_back(std::move(event));
 }
 

@@ -38,8 +38,12 @@ class Membership : public JobObserver::Listener {
   virtual void linger() {}
   // The ranks are gone for good. It may wait a moment for the job to hear of that.
   virtual void leave() = 0;
-  // Ends the world, and the job with it.
-  void end_world(const End& end) { job_.end_job(end); }
+  // Ends the world. Unless it is one of many, the job ends with it.
+  virtual void end_world(const End& end) { job_.end_job(end); }
+  // The declared world goes on without this node, which has no ranks of it.
+  [[nodiscard]] virtual bool has_moved_on() { return false; }
+  // The runner of a declared world is over, and its node stays in the job.
+  virtual void give_slots_back() {}
 
   // The World::restarts of the set's newest version, whether or not it has met.
   [[nodiscard]] uint64_t latest_world() const { return latest_world_; }

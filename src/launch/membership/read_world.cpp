@@ -58,6 +58,10 @@ Result<uint32_t> program_of(const Plan& plan, const LocalRank& rank) {
     return program.set.empty() || std::ranges::count(rank.sets, program.set) > 0;
   });
   if (found != plan.programs.end()) return found - plan.programs.begin();
+  if (!plan.program_name.empty()) {
+    return fail(PSET_BAD_ARGUMENT, "the launcher on {} has no --program {}=COMMAND", plan.node_name,
+                plan.program_name);
+  }
   return fail(PSET_BAD_ARGUMENT, "there is no program for rank {}, which is only in {}", rank.rank,
               fmt::join(rank.sets, ", "));
 }

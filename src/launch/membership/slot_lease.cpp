@@ -57,7 +57,7 @@ Lease WorldLease::read() {
 
   const Lease& lease = reading.lease;
   // A daemon that has moved to another address has a new seat, for whose lease nobody would wait.
-  if (lease.seat == seat_ || reading.last) until_ = extend_lease(until_, reading);
+  if (!has_ended_ && (lease.seat == seat_ || reading.last)) until_ = extend_lease(until_, reading);
   if (slots_.empty()) until_ = {};
   // A daemon that has restarted may have yet to apply the entries before this world.
   return {until_, lease.index >= set_->index ? lease.clear_at : kNever, lease.index, lease.seat,
@@ -66,6 +66,12 @@ Lease WorldLease::read() {
 
 void WorldLease::follow(const View& view) {
   const SetPointer newest = view.find(set_->id.name);
+  // The ranks keep what is left of their lease, until the runner knows whether theirs was the last
+  // attempt. The end may have ousted them.
+  if (!newest && is_declared_) {
+    if (!std::exchange(has_ended_, true)) has_lost_slot_ = owes_surrender_ = true;
+    return;
+  }
   if (!newest || std::exchange(followed_, newest->id.version) != newest->id.version) {
     const auto is_ousted = [&](ProcessId slot) {
       return !newest || !newest->members.rank_of(slot);

@@ -36,8 +36,10 @@ class Surrenders {
 
 class WorldLease {
  public:
-  // The ledger is the node's, and must outlive this.
-  explicit WorldLease(SurrenderLedger& ledger) : ledger_(ledger) {}
+  // The ledger is the node's, and must outlive this. A declared world's set is deleted only by its
+  // end.
+  WorldLease(SurrenderLedger& ledger, bool is_declared)
+      : ledger_(ledger), is_declared_(is_declared) {}
 
   // A meeting has returned `set`. `observer` must outlive this.
   void begin(pset_process& observer, const pset_set& set, const std::vector<uint32_t>& slot_ids);
@@ -50,6 +52,7 @@ class WorldLease {
   void follow(const View& view);
 
   SurrenderLedger& ledger_;
+  const bool is_declared_;
   pset_process* observer_ = nullptr;
   SetPointer set_;
   uint64_t meetings_ = 0;         // on all of the set's versions, with this world's
@@ -59,6 +62,7 @@ class WorldLease {
   Time until_;                    // it lasts through a restart of the daemon
   bool ranks_gone_ = false;
   bool has_lost_slot_ = false;
+  bool has_ended_ = false;  // the declared world has
   bool owes_surrender_ = false;
 };
 

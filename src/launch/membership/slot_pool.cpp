@@ -9,11 +9,15 @@ namespace {
 // A launcher's first slot has this for its contact, and then the name of its set.
 constexpr std::string_view kContactPrefix = "pset launch --set ";
 
+// A process that follows no set is woken for all. Slots of many worlds follow this one, which need
+// not exist, and come to follow each set that they meet on.
+constexpr const char* kNoSet = "pset.launch";
+
 }  // namespace
 
 Result<> SlotPool::open() {
   const pset_view* first = job_.last_view();
-  settled_ = first != nullptr && first->view->all_meetings(plan_.set) > 0;
+  settled_ = plan_.many_worlds || (first != nullptr && first->view->all_meetings(plan_.set) > 0);
   if (Result<> alone = check_only_world(0); !alone) return alone;
   // A launcher whose loop is blocked must lose its slots, or every meeting would wait for it.
   pset_options options{
@@ -22,24 +26,53 @@ Result<> SlotPool::open() {
   pset_request* request = nullptr;
   pset_status status = PSET_OK;
   const std::string contact = std::string(kContactPrefix) + plan_.set;
+  const char* followed = plan_.many_worlds ? kNoSet : plan_.set.c_str();
   pset_use_family(kLaunchersFamily);
   for (uint32_t slot = 0; slot < plan_.slots && status == PSET_OK; ++slot) {
     options.rank = int64_t{plan_.first_rank} + slot;
-    options.contact = slot == 0 ? contact.c_str() : nullptr;
+    options.contact = slot == 0 && !plan_.many_worlds ? contact.c_str() : nullptr;
     status = pset_attach_start(&options, PSET_FOREVER, &process, &request);
     if (status != PSET_OK) break;
     slots_.push_back({ProcessHandle(process), RequestHandle(request), Step::kAttach, plan_.set});
-    status = pset_follow(process, plan_.set.c_str());
+    status = pset_follow(process, followed);
   }
-  if (status == PSET_OK) status = pset_follow(job_.process().get(), plan_.set.c_str());
+  if (status == PSET_OK) status = pset_follow(job_.process().get(), followed);
   if (status != PSET_OK) return fail(status, "{}", pset_error_message());
   return {};
 }
 
 void SlotPool::serve() {
+  if (plan_.many_worlds && !job_.is_over()) view_ = job_.process()->link->read_lease().view;
   for (Slot& slot : slots_) {
+    // Its world has ended, or has moved to other slots.
+    const bool is_bound = slot.step != Step::kLent && !slot.world.empty();
+    if (plan_.many_worlds && is_bound && !is_in(slot.world, slot)) make_spare(slot, Step::kRebuild);
     if (!job_.is_over() && (admitted_ || &slot == slots_.data())) serve(slot);
   }
+}
+
+bool SlotPool::claim(const std::string& world) {
+  const bool has_met = view_.all_meetings(world) > 0;
+  bool has_any = false;
+  for (Slot& slot : slots_) {
+    if (!is_in(world, slot)) continue;
+    has_any = true;
+    if (has_met || slot.step != Step::kRebuild || !slot.world.empty()) continue;
+    slot.request.reset();
+    slot.world = world;
+    serve(slot);
+  }
+  return has_any;
+}
+
+bool SlotPool::is_in(const std::string& world, const Slot& slot) const {
+  const SetPointer set = view_.find(world);
+  return set && set->members.rank_of(ProcessId(pset_id(slot.process.get())));
+}
+
+void SlotPool::make_spare(Slot& slot, Step step) const {
+  slot.request.reset();
+  slot = {.process = std::move(slot.process), .step = step, .world = plan_.set};
 }
 
 void SlotPool::show_life() {
@@ -102,20 +135,27 @@ std::optional<SlotPool::Meeting> SlotPool::take_meeting(const std::string& world
   if (!meeting.result) return std::nullopt;
   for (Slot& slot : slots_) {
     meeting.slot_ids.push_back(pset_id(slot.process.get()));
-    if (pset_set_rank(meeting.result->set, meeting.slot_ids.back()) >= 0) lend(slot);
+    if (pset_set_rank(meeting.result->set, meeting.slot_ids.back()) >= 0) lend(slot, world);
   }
   running_.insert(world);
   return meeting;
 }
 
 // The meeting has held for all of our members at once.
-void SlotPool::lend(Slot& slot) {
+void SlotPool::lend(Slot& slot, const std::string& world) {
+  // A newer version has taken this slot away, and will end the attempt before any rank starts.
+  const SetPointer latest = job_.process()->link->read_lease().view.find(world);
+  const bool is_member = latest && latest->members.rank_of(ProcessId(pset_id(slot.process.get())));
+  if (slot.world != world && (!slot.world.empty() || !is_member)) return;
   OwnedResult same;
   const auto collect = [&] {
     return advance(slot.request, same, [&](pset_request** out) { return start(slot, out); });
   };
   // A call that had given up on the daemon is made again.
-  if (slot.step < Step::kMet && collect() != PSET_OK) PSET_ASSERT(collect() == PSET_OK);
+  const bool has_met = slot.step >= Step::kMet || collect() == PSET_OK || collect() == PSET_OK;
+  PSET_ASSERT(has_met || plan_.many_worlds);
+  slot.request.reset();
+  slot.world = world;
   slot.step = Step::kLent;
   slot.meeting.reset();
 }
@@ -188,6 +228,12 @@ pset_status SlotPool::start(Slot& slot, pset_request** request) {
   process->member->attachment->order = slot.ending.order();
   switch (slot.step) {
     case Step::kRebuild:
+      if (slot.world.empty()) {
+        const CallId call = process->link->start(
+            *process->member, RebuildCall{.prefix = "", .has_met = true}, PSET_FOREVER);
+        *request = new pset_request{.process = *process, .call = call, .timeout_ms = PSET_FOREVER};
+        return PSET_OK;
+      }
       return pset_rebuild_start(process, slot.world.c_str(), slot.ending.pack(), slot.last.value,
                                 PSET_FOREVER, request);
     case Step::kFinish:
@@ -208,6 +254,7 @@ void SlotPool::serve(Slot& slot) {
     const bool meeting = slot.step == Step::kRebuild || slot.step == Step::kFinish;
     if (status == PSET_OK && meeting) {
       slot.step = Step::kMet;
+      slot.world = pset_set_name(result->set);
       slot.meeting = std::move(result);
     } else if (status == PSET_OK || status == PSET_SUPERSEDED) {
       slot.step = Step::kRebuild;
@@ -215,7 +262,9 @@ void SlotPool::serve(Slot& slot) {
       if (const Result<> alone = check_only_world(pset_id(slot.process.get())); !alone)
         return job_.give_up(Unfit{alone.error().message, 2});
     } else if (status == PSET_EVICTED && meeting) {
-      slot = {.process = std::move(slot.process), .step = Step::kRejoin, .world = plan_.set};
+      make_spare(slot, Step::kRejoin);
+    } else if (status == PSET_NOT_FOUND && meeting && plan_.many_worlds) {
+      return make_spare(slot, Step::kRebuild);
     } else {
       return job_.report_failure(status, *result);
     }

@@ -2,7 +2,8 @@
 // uses up no spare. A slot that is evicted comes back as a spare.
 //
 // The pool brings each slot to a meeting, and lends it to the world that has met. It has the slot
-// back when that world arrives again, which it does only once its last rank is gone.
+// back when that world arrives again, which it does only once its last rank is gone. So a slot that
+// another world has been given meanwhile comes to that world's meeting only then.
 #pragma once
 
 #include <vector>
@@ -30,6 +31,10 @@ class SlotPool {
   void serve();
   // The launcher's loop calls it in every turn.
   void show_life();
+
+  // Whether the declared world has any of our slots, as of the last serve(). Those then go to its
+  // first meeting, which no slot seeks by itself: other sets may have them too, and never meet.
+  [[nodiscard]] bool claim(const std::string& world);
 
   // A meeting of that world which has held, unless its set is older than `not_before`. Its slots
   // are then lent to the world.
@@ -63,7 +68,7 @@ class SlotPool {
     ProcessHandle process;
     RequestHandle request;
     Step step = Step::kAttach;
-    std::string world;  // on whose set it meets
+    std::string world;  // on whose set it meets; empty for any that has met before
     Ending ending;
     Version last;                          // of that set, on which it has had a rank
     SetHandle finished;                    // for kFinish
@@ -74,11 +79,14 @@ class SlotPool {
   [[nodiscard]] std::optional<std::string> set_claimed_by(std::string_view contact) const;
   pset_status start(Slot& slot, pset_request** request);
   void serve(Slot& slot);
-  void lend(Slot& slot);
+  void lend(Slot& slot, const std::string& world);
+  [[nodiscard]] bool is_in(const std::string& world, const Slot& slot) const;
+  void make_spare(Slot& slot, Step step) const;
 
   const Plan& plan_;
   JobObserver& job_;
   std::vector<Slot> slots_;
+  View view_;                      // with many worlds, the latest at the last serve()
   std::set<std::string> running_;  // the worlds to which slots are lent
   SurrenderLedger ledger_;
   Surrenders surrenders_;

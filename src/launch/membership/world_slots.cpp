@@ -3,21 +3,63 @@
 #include <sys/mman.h>
 
 #include "client/handles.hpp"
+#include "directory/limits.hpp"
 #include "launch/membership/read_world.hpp"
+#include "wire/stream.hpp"
 
 namespace pset::launch {
+
+void WorldSlots::open() {
+  if (plan_.many_worlds) std::ignore = pset_follow(observer_.get(), plan_.set.c_str());
+  Membership::open();
+}
 
 void WorldSlots::serve(Time now) {
   serve_calls();
   if (job_.is_over()) return;
+  ask_for_end(now);
   if (!running_) {
     std::optional<SlotPool::Meeting> meeting =
         pool_.take_meeting(plan_.set, set_ ? set_->set->epoch : Epoch());
     if (meeting) begin_world(*meeting);
   } else if (const std::optional<Checked> checked = check()) {
     job_.serve(now);  // a check does not tell the job's end from a new version
-    if (!job_.is_over()) events_.emplace_back(*checked);
+    if (!job_.is_over() && !has_lost_set(observer_->link->read_lease().view))
+      events_.emplace_back(*checked);
   }
+}
+
+// Only its end deletes a declared world's set. The runner hears of that end from the daemon.
+bool WorldSlots::has_lost_set(const View& view) const {
+  return plan_.many_worlds && !view.find(plan_.set);
+}
+
+void WorldSlots::end_world(const End& end) {
+  if (!plan_.many_worlds) return job_.end_job(end);
+  end_ = {set_ ? set_->set->id : SetName{plan_.set}, end};
+  end_->end.reason.resize(std::min<size_t>(end.reason.size(), kMaxReasonBytes));
+  ask_for_end(current_time());
+}
+
+void WorldSlots::ask_for_end(Time now) {
+  if (const std::optional<Result<>> answer = ending_.take()) {
+    is_end_refused_ = !*answer && answer->error().status == PSET_SUPERSEDED;
+    if (*answer || is_end_refused_) end_.reset();
+    ask_at_ = now + kTickInterval;
+  }
+  if (end_ && !ending_.is_out() && now >= ask_at_) submit(ending_, plan_.dir, {*end_});
+}
+
+bool WorldSlots::has_moved_on() {
+  if (!plan_.many_worlds || job_.is_over()) return false;
+  if (!is_end_refused_ && (running_ || pool_.claim(plan_.set))) return false;
+  return !has_lost_set(observer_->link->read_lease().view);
+}
+
+// Slots that are still members ask for a new version, since their ranks will not run in this one.
+void WorldSlots::give_slots_back() {
+  if (running_) return arrive({.kind = Ending::Kind::kOvertaken});
+  lease_.note_ranks_gone();
 }
 
 void WorldSlots::arrive(const Ending& ending) {
@@ -54,7 +96,7 @@ void WorldSlots::follow(const pset_view& view) {
   latest_world_ = view.view->all_meetings(plan_.set) - view.view->meetings(plan_.set);
   versions_[latest_world_] = set_in(view, plan_.set);
   if (versions_.size() > 2) versions_.erase(versions_.begin());
-  if (!lingering_ || !running_) return;
+  if (!lingering_ || !running_ || has_lost_set(*view.view)) return;
   pset_set* found = nullptr;
   pset_view_set(&view, plan_.set.c_str(), &found);
   SetHandle newest(found);
@@ -82,7 +124,7 @@ std::optional<Checked> WorldSlots::check() {
 
 // Ranks also need a lease, which they lose as soon as their slots are out of the set.
 bool WorldSlots::is_current(const pset_view& latest) {
-  if (outlives_versions_) return running_;
+  if (outlives_versions_ || has_lost_set(*latest.view)) return running_;
   return running_ && pset_view_version(&latest, plan_.set.c_str()) == pset_set_version(set_.get());
 }
 

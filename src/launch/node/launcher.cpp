@@ -4,10 +4,11 @@
 #include <sys/wait.h>
 
 #include "directory/job_status.hpp"
+#include "launch/environment/linked_libraries.hpp"
 #include "launch/membership/quorum_watch.hpp"
 #include "launch/node/final_status.hpp"
 #include "launch/node/setup.hpp"
-#include "launch/world/world_runner.hpp"
+#include "launch/node/world_runners.hpp"
 #include "os/network_watch.hpp"
 
 namespace pset::launch {
@@ -23,7 +24,7 @@ constexpr int kPatiencesOfAHold = 60;
 // time, since a long turn counts as a sleep, and stops every rank of the node.
 constexpr Duration kTimeToStartRanks = std::chrono::milliseconds(50);
 
-void report_loss(const Output& output, SupervisorLink& supervision) {
+void report_loss(auto& output, SupervisorLink& supervision) {
   if (std::string why = output.loss(); !why.empty())
     supervision.note_loss({kResultsLost, std::move(why)});
 }
@@ -32,7 +33,7 @@ void report_loss(const Output& output, SupervisorLink& supervision) {
 class Launcher {
  public:
   Launcher(const Plan& plan, const Descriptor& signals, Scratch& scratch, Output& output,
-           const InputSource& input, SupervisorLink& supervision)
+           WorldOutputs& outputs, const InputSource& input, SupervisorLink& supervision)
       : plan_(plan),
         signals_(signals),
         output_(output),
@@ -41,13 +42,14 @@ class Launcher {
                     ? std::make_unique<NodeKeeper>(plan, scratch.make_lasting_folder(), output)
                     : nullptr),
         services_{scratch,        input, supervision, bystander_,
-                  fence_command_, job_,  pool_,       keeper_.get()} {}
+                  fence_command_, job_,  pool_,       keeper_.get()},
+        runners_(plan, services_, output, outputs) {}
 
   // As processes were told, if the job has ended.
   [[nodiscard]] std::optional<int> ended_with() const { return ended_with_; }
 
   // The last that was started here, if the job has only one.
-  [[nodiscard]] const World& world() const { return only_world_; }
+  [[nodiscard]] const World& world() const { return runners_.only_world(); }
 
   Result<Quit> run() {
     if (const Result<> opened = open(); !opened) return tl::unexpected(opened.error());
@@ -66,11 +68,12 @@ class Launcher {
   using Step = WorldRunner::Step;
 
   Result<> open() {
-    Result<std::unique_ptr<WorldRunner>> runner = WorldRunner::open(plan_, services_, output_);
-    if (!runner) return tl::unexpected(runner.error());
-    WorldRunner& only = *(runners_[plan_.set] = *std::move(runner));
+    const Result<WorldRunner*> only = plan_.many_worlds ? nullptr : runners_.add_only_world();
+    if (!only) return tl::unexpected(only.error());
+    // This runs ldd for each program, which must not happen in a turn of the loop.
+    std::ignore = modern_pmix_of(plan_.programs);
     if (Result<> opened = job_.open(); !opened || job_.is_over()) return opened;
-    only.follow_job();
+    if (*only != nullptr) (*only)->follow_job();
     return plan_.in_place ? Result<>() : pool_.open();
   }
 
@@ -84,23 +87,26 @@ class Launcher {
     if (takes_part()) serve_node(held);
     if (keeper_) keeper_->serve(current_time());
     const Time start_until = current_time() + kTimeToStartRanks;
-    for (const auto& [name, runner] : runners_) runner->gather(start_until);
+    bool acted = plan_.many_worlds && !quit_ && add_new_worlds(start_until);
+    for (const auto& runner : runners_) runner->gather(start_until);
     if (takes_part()) look_for_damage();
-    bool acted = false;
-    for (const auto& [name, runner] : runners_) acted = runner->decide(held) || acted;
+    for (const auto& runner : runners_) acted = runner->decide(held) || acted;
     decide();
     pass_signals_on();
     pool_.surrender();
     return see_runners_out() || acted;
   }
 
-  // Some world may still run here.
-  [[nodiscard]] bool takes_part() const { return !quit_ || has_runner_before(Step::kSaving); }
-
-  [[nodiscard]] bool has_runner_before(Step step) const {
-    return std::ranges::any_of(runners_,
-                               [&](const auto& one) { return one.second->step() < step; });
+  bool add_new_worlds(Time deadline) {
+    // A world that came after the node was told to leave would not have been told.
+    if (!events_.empty()) return true;
+    const Result<bool> added = runners_.add_new_worlds(deadline);
+    if (!added) tell_all(Unfit{added.error().message});
+    return added.value_or(true);
   }
+
+  // Some world may still run here.
+  [[nodiscard]] bool takes_part() const { return !quit_ || runners_.has_one_before(Step::kSaving); }
 
   [[nodiscard]] bool is_held() const {
     return supervision_.notice().held &&
@@ -126,12 +132,12 @@ class Launcher {
   // This look must follow the runners' own, to explain every failure that those have found.
   void look_for_damage() {
     std::vector<uint32_t> ips;
-    for (const auto& [name, runner] : runners_)
+    for (const auto& runner : runners_)
       ips.insert(ips.end(), runner->world().ips.begin(), runner->world().ips.end());
     const bool has_flapped = interfaces_.take_change(ips);
     const Result<Scratch::Damage> damage = services_.scratch.restore();
     if (!damage) tell_all(Unfit{damage.error().message});
-    for (const auto& [name, runner] : runners_) {
+    for (const auto& runner : runners_) {
       if (has_flapped) runner->note_flap();
       if (damage && *damage != Scratch::Damage::kNone) runner->note_damage(*damage);
     }
@@ -139,78 +145,97 @@ class Launcher {
 
   void tell_all(const Event& event) {
     events_.push_back(event);
-    for (const auto& [name, runner] : runners_) runner->take(event);
+    for (const auto& runner : runners_) runner->take(event);
   }
 
+  // The node leaves as soon as it is told to, or when one of its runners has found it unfit. A
+  // job's only runner speaks for the node.
   void decide() {
-    for (const Event& event : std::exchange(events_, {})) {
-      if (const auto* ended = std::get_if<JobEnded>(&event); ended && !quit_)
-        ended_with_ = ended->status;
+    for (Event& event : std::exchange(events_, {})) {
+      const auto* ended = std::get_if<JobEnded>(&event);
+      if (ended && !quit_) note_end(*ended);
       const auto* signalled = std::get_if<Signalled>(&event);
       if (keeper_ && quit_ && signalled && signalled->signal == SIGINT) keeper_->interrupt();
+      if (!plan_.many_worlds) continue;
+      for (const Effect& effect : own_machine_.step({current_time()}, std::move(event))) {
+        if (const auto* say = std::get_if<Say>(&effect); say && !quit_) output_.say(say->text);
+        if (const auto* quit = std::get_if<Quit>(&effect); quit && !quit_) quit_ = *quit;
+      }
     }
-    for (const auto& [name, runner] : runners_) {
-      if (runner->step() != Step::kRunning && !quit_) quit_ = runner->quit();
+    const bool has_told_all = quit_.has_value();
+    for (const auto& runner : runners_) {
+      if (runner->step() == Step::kRunning || runner->quits_alone()) continue;
+      if (!quit_ || (quit_->status == 0 && runner->quit().job_over)) quit_ = runner->quit();
     }
+    if (quit_ && !has_told_all) tell_all(Unfit{"", quit_->status});
+  }
+
+  void note_end(const JobEnded& ended) {
+    ended_with_ = ended.status;
+    if (plan_.many_worlds && plan_.policy.tells_end && plan_.first_rank == 0 && ended.status != 0)
+      output_.say(ended.message);
   }
 
   // The slots stay members until every world's ranks have saved their state.
   bool see_runners_out() {
-    bool acted = serve_keepers_exit();
-    if (quit_ && !has_runner_before(Step::kAwaitsNode) && !std::exchange(has_left_, true)) {
-      leave_job(*quit_);
-      acted = true;
+    const bool has_keeper_done = serve_keepers_exit();
+    const bool leaves_now =
+        quit_ && !runners_.has_one_before(Step::kAwaitsNode) && !std::exchange(has_left_, true);
+    if (leaves_now) leave_job(*quit_);
+    for (const auto& runner : runners_) {
+      if (runner->step() == Step::kAwaitsNode && has_left_) runner->go_on();
     }
-    for (auto next = runners_.begin(); next != runners_.end();) {
-      WorldRunner& runner = *next->second;
-      if (runner.step() == Step::kAwaitsNode && has_left_) runner.go_on();
-      if (runner.step() == Step::kDone) only_world_ = runner.world();
-      next = runner.step() == Step::kDone ? runners_.erase(next) : std::next(next);
-    }
-    return acted;
+    runners_.remove_done();
+    return leaves_now || has_keeper_done;
   }
 
   // True once it has done.
   bool serve_keepers_exit() {
     if (!keeper_ || !quit_) return false;
     keeper_->begin_exit(supervision_);
-    if (!has_left_ || has_runner_before(Step::kFlushing) || !keeper_->holds_up_exit()) return false;
+    if (!has_left_ || runners_.has_one_before(Step::kFlushing) || !keeper_->holds_up_exit())
+      return false;
     const bool are_results_safe =
         plan_.flush && supervision_.notice().ended &&
-        std::ranges::all_of(runners_, [](const auto& one) { return one.second->report_results(); });
+        std::ranges::all_of(runners_, [](const auto& one) { return one->report_results(); });
     keeper_->serve_exit(supervision_, quit_->job_over, are_results_safe);
     return !keeper_->holds_up_exit();
   }
 
   void leave_job(const Quit& quit) {
     if (quit.orderly) {
-      for (const auto& [name, runner] : runners_) {
-        if (!quit.job_over && runner->asks_for_requeue()) ask_for_requeue(plan_);
+      for (const auto& runner : runners_) {
+        // One of many worlds may have had all its launchers signalled, while the others run on.
+        if (!quit.job_over && !plan_.many_worlds && runner->asks_for_requeue())
+          ask_for_requeue(plan_);
       }
       const bool is_heard = pool_.leave();
-      for (const auto& [name, runner] : runners_) runner->leave_world();
+      for (const auto& runner : runners_) runner->leave_world();
       if (is_heard) pool_.finish_surrenders();
     }
     if (!quit.job_over && !supervision_.notice().ended) pool_.detach();
   }
 
   void suspend() {
-    for (const auto& [name, runner] : runners_) runner->signal_leavers(SIGSTOP);
+    for (const auto& runner : runners_) runner->signal_leavers(SIGSTOP);
     suspend_self();
-    for (const auto& [name, runner] : runners_) runner->signal_leavers(SIGCONT);
+    for (const auto& runner : runners_) runner->signal_leavers(SIGCONT);
   }
 
   void pass_signals_on() {
     for (const auto& [signal, sent_to_all] : bystander_.take(current_time())) {
-      for (const auto& [name, runner] : runners_) runner->pass_signal_on(signal, sent_to_all);
+      for (const auto& runner : runners_) runner->pass_signal_on(signal, sent_to_all);
     }
   }
 
   void wait() {
-    for (const auto& [name, runner] : runners_) runner->tidy();
+    const Time tidy_until = current_time() + kTimeToStartRanks;
+    for (const auto& runner : runners_) {
+      if (current_time() < tidy_until) runner->tidy();
+    }
     Poller poller;
     Duration limit = kTickInterval;
-    for (const auto& [name, runner] : runners_) limit = std::min(limit, runner->watch(poller));
+    for (const auto& runner : runners_) limit = std::min(limit, runner->watch(poller));
     if (takes_part()) {
       poller.add(interfaces_.descriptor(), [] {});
       poller.add(fence_command_.descriptor(), [] {});
@@ -244,8 +269,8 @@ class Launcher {
   SlotPool pool_{plan_, job_};
   const std::unique_ptr<NodeKeeper> keeper_;
   const NodeServices services_;
-  std::map<std::string, std::unique_ptr<WorldRunner>> runners_;  // by the world's name
-  World only_world_;
+  WorldRunners runners_;
+  Machine own_machine_{plan_.policy};  // with many worlds; it never has ranks
   std::optional<int> ended_with_;
   std::optional<Quit> quit_;  // once the node is leaving
   bool has_left_ = false;
@@ -256,24 +281,28 @@ class Launcher {
 Result<int> run_with(const Plan& plan, const Descriptor& signals, const Descriptor& shared) {
   return Scratch::open(plan.dir).and_then([&](std::unique_ptr<Scratch> scratch) {
     const int lock = plan.shared_file.empty() ? -1 : shared.get();
-    return Output::open(plan.slots, plan.label, lock).and_then([&](std::unique_ptr<Output> output) {
+    const size_t slots = plan.many_worlds ? 1 : plan.slots;  // one is for the user's commands
+    return Output::open(slots, plan.label, lock).and_then([&](std::unique_ptr<Output> output) {
+      WorldOutputs outputs(lock);
       auto input = std::make_unique<InputSource>(shared);
       SupervisorLink supervision(plan.dir, Stake::kMembers);
-      auto launcher =
-          std::make_unique<Launcher>(plan, signals, *scratch, *output, *input, supervision);
+      auto launcher = std::make_unique<Launcher>(plan, signals, *scratch, *output, outputs, *input,
+                                                 supervision);
       const Result<Quit> quit = launcher->run();
       const std::optional<int> ended_with = launcher->ended_with();
       const World world = launcher->world();
       launcher.reset();
       input.reset();
       scratch.reset();  // before the output is waited for
+      outputs.finish(plan.policy.stall);
+      report_loss(outputs, supervision);
       const bool is_written = output->finish(plan.policy.stall);
       report_loss(*output, supervision);
       supervision.owe_output(false);
       if (!is_written) std::ignore = output.release();
       Result<int> status = quit.and_then(
           [&](Quit how) { return await_exit_status(plan, supervision, how, ended_with, signals); });
-      if (status == 0) tell_of_success(world, supervision.notice().world);
+      if (status == 0 && !plan.many_worlds) tell_of_success(world, supervision.notice().world);
       return status;
     });
   });

@@ -271,7 +271,8 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
   }
   if (own.size() == gathered.parts().size()) return on_gathered(own);
   if (!own.empty()) {
-    events_.emplace_back(Unfit{"only some launchers have --keep; give it to all, or to none"});
+    events_.emplace_back(Unfit{"only some launchers have --keep; give it to all, or to none", 1,
+                               Unfit::Scope::kWorld});
     return;
   }
   has_passed_fence_ = true;

@@ -56,9 +56,9 @@ int64_t precedence(const Ending& ending) {
     case Kind::kSuperseded:
       return 5;
     case Kind::kFinished:
-      return 6;
+      return ending.status != 0 ? 6 : 7;
     case Kind::kAbsent:
-      return 7;
+      return 8;
     default:
       return 3;
   }

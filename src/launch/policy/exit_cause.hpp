@@ -26,7 +26,7 @@ struct Ending {
     kOtherMpi,      // the ranks' MPI libraries speak different protocols
     kTooMuchData,   // for a fence
     kSuperseded,    // nothing was wrong here, but another launcher asked for a version
-    kFinished,      // all of the node's ranks exited with 0
+    kFinished,      // all of the node's ranks exited with 0; a status puts their results in doubt
     kAbsent,        // the node had no part in the world
     kVanished,      // the MPI program died, and its wrapper did not tell how
     kOvertaken,     // by a version that no launcher had asked for

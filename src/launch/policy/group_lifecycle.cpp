@@ -112,6 +112,9 @@ void Machine::on(Met& met) {
   // The job has gone on without this node since its start failed, so it comes back as a newcomer.
   if (!world_.in_place && ending_.lacks_program() && met.world.restarts > world_.restarts + 1)
     has_run_ = in_first_world_ = false;
+  // The wait is the job's, and would be for other worlds' ranks. All of our last ranks have met,
+  // and they were released only when every earlier one had stopped.
+  follows_own_ = policy_.is_one_of_many && has_same_members(met.world) && !held_until_;
   held_until_ = kNever;
   released_ = false;
   world_ = std::move(met.world);
@@ -146,6 +149,8 @@ std::optional<End> Machine::judge(const Met& met) {
   if (!same_members) return std::nullopt;
   const std::string what = least.explain(met.culprit);
   const Duration lifetime = clocks_.now - started_;
+  if (least.kind == Kind::kFinished && least.status != 0)
+    return End{least.status, fmt::format("the results of {} may be incomplete", met.culprit)};
   if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
   const bool retried = least.is_failure() && retries_.excuses(least, lifetime, clocks_.now);
   const bool crashed = retries_.counts_as_crash(least);
@@ -171,7 +176,7 @@ void Machine::on(const RankExited& exited) {
     fail_after_end({exited.killed ? Kind::kSignalled : Kind::kExited, exited.rank, exited.status});
   }
   if (!has_ranks() || exit_status_ || doubt_) return;
-  if (never_ran(exited) && is_newcomer() && !follows_failed_start_) {
+  if (never_ran(exited) && is_newcomer() && !follows_failed_start_ && !policy_.is_one_of_many) {
     doubt_ = {
         explain_start(exited.rank, exited.status),
         clocks_.now + (clocks_.now - started_) + 3 * policy_.ride_through + 2 * kTickInterval};
@@ -190,7 +195,8 @@ void Machine::on(const RankFailed& failed) {
   if (finishing_ && failed.kind != Kind::kUnfinalized)
     fail_after_end({failed.kind, failed.rank, failed.status});
   if (!has_ranks() || exit_status_ || doubt_) return;
-  if (failed.at_start && is_newcomer()) return on(Unfit{"pset-pmix has failed"});
+  if (failed.at_start && is_newcomer() && !policy_.is_one_of_many)
+    return on(Unfit{"pset-pmix has failed"});
   fail({failed.kind, failed.rank, failed.status},
        failed.ago + (clocks_.now - failed.as_of.value_or(clocks_.now)));
 }
@@ -214,6 +220,7 @@ void Machine::on(RanksGone gone) {
   if (awaits_signal()) return void(gone_ = gone);
   has_run_ = has_run_ || gone.ran;
   if (exit_status_) return quit();
+  if (has_given_up_) return void(phase_ = Phase::kDeciding);
   // A rank of another node may have failed first, in talking to that other program.
   if (gone.lacked_port && (ending_.is_failure() || ending_.kind == Kind::kSuperseded)) {
     if (!excused_ && ending_.is_failure()) excused_ = ending_;
@@ -301,8 +308,16 @@ void Machine::on(const JobEnded& ended) {
 
 void Machine::on(const Unfit& unfit) {
   if (exit_status_) return;
+  if (policy_.is_one_of_many && unfit.scope == Unfit::Scope::kWorld) return give_up(unfit);
   if (!unfit.why.empty()) effects_.emplace_back(Say{"this node leaves the job: " + unfit.why});
   leave(unfit.status, SIGKILL);
+}
+
+void Machine::give_up(const Unfit& unfit) {
+  if (std::exchange(has_given_up_, true) || phase_ == Phase::kDeciding) return;
+  effects_.emplace_back(EndJob{{unfit.status, unfit.why}});
+  if (has_ranks()) return kill_ranks();
+  phase_ = Phase::kDeciding;
 }
 
 void Machine::on(Signalled signalled) {
@@ -341,6 +356,7 @@ void Machine::on(Tick tick) {
   job_held_ = tick.held;
   // The outage may be everybody's, and launchers that left would take the job's memory along.
   if (!tick.in_touch) stalled_for_ = {};
+  if (follows_own_ && tick.lease.clear_at != kNever) tick.lease.clear_at = clocks_.now;
   // Each bound is true, and a later one may be longer for entries that come after this world.
   if (held_until_) held_until_ = std::min(*held_until_, tick.lease.clear_at);
   follow_lease();

@@ -198,6 +198,8 @@ struct Policy {
   // It is off because wrappers, and all code before MPI_Init, then run beside old ranks. Turn it on
   // if those write nothing that is shared. See journal/short-lease.md.
   bool starts_early = false;
+  // Other worlds may share the node, so this one's trouble must not make the node leave.
+  bool is_one_of_many = false;
 
   // A launcher that has not run for this long may have been replaced.
   [[nodiscard]] Duration longest_nap() const { return kTickInterval + ride_through; }
@@ -237,6 +239,7 @@ class Machine {
   // The last that was started.
   [[nodiscard]] const World& world() const { return world_; }
   [[nodiscard]] Time deadline() const;
+  [[nodiscard]] bool has_ranks() const;
   // The ranks are held, stopped or asked to exit, so no progress can be expected of them.
   [[nodiscard]] bool holds_up_ranks() const {
     return held_until_ || !has_lease() || phase_ == Phase::kStopped || exit_status_ ||
@@ -278,7 +281,6 @@ class Machine {
 
   [[nodiscard]] bool has_same_members(const World& next) const;
   [[nodiscard]] bool is_newcomer() const;
-  [[nodiscard]] bool has_ranks() const;
   [[nodiscard]] bool is_spokesman() const;
   [[nodiscard]] bool has_lease() const { return clocks_.now < leased_until_; }
   [[nodiscard]] bool awaits_signal() const { return signal_due_ && !exit_status_; }
@@ -286,6 +288,7 @@ class Machine {
   void note(Ending ending, Duration ago = {});
   void fail(const Ending& ending, Duration ago);
   [[nodiscard]] bool give_way(const RanksGone& gone);
+  void give_up(const Unfit& unfit);
   void arrive();
   void lose_touch();
   void follow_lease();
@@ -321,6 +324,8 @@ class Machine {
   Time doubtful_until_;             // the aftermath of that
   Time unsettled_until_;            // that of Flapped, in whichever world
   std::optional<Time> held_until_;  // no rank of an earlier world runs after this
+  bool follows_own_ = false;        // every such rank is known to be gone already
+  bool has_given_up_ = false;       // on the world, whose end is on its way to the log
   bool released_ = false;           // the ranks may have started
   Time leased_until_;               // as of the last Tick, which is all that the LeaseGuard knows
   Duration unleased_for_{};         // since the last lease, with ranks and no hold

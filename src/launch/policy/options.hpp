@@ -1,4 +1,4 @@
-// What one launcher is to do.
+// What one launcher is to do. Each declared world has a copy of its own: see node/world_plan.hpp.
 #pragma once
 
 #include <filesystem>
@@ -8,6 +8,7 @@
 
 #include "agreement/entry.hpp"
 #include "base/ids.hpp"
+#include "directory/world_terms.hpp"
 #include "flush/settings.hpp"
 #include "keep/settings.hpp"
 #include "launch/affinity/binding.hpp"
@@ -47,7 +48,7 @@ struct WorldPaths {
 
 struct Plan {
   std::filesystem::path dir;  // the daemon's
-  std::string set;            // whose versions are the worlds
+  std::string set;            // whose versions are the worlds; empty for a node of many worlds
   JobId job;
   std::vector<std::string> layout_sets;
   uint32_t layout_ranks = 0;
@@ -93,6 +94,12 @@ struct Plan {
   std::optional<std::string> parameter;  // as `pset start` has given it to that world
   WorldPaths files;
   std::string node_name;
+  std::string program_name;  // as in that world's terms
+  // For each of the layout's worlds, the sets that have a --program and some of its ranks.
+  std::map<std::string, std::set<std::string>> parts_of_worlds;
+
+  // Those of `programs` that the declared world runs.
+  [[nodiscard]] std::vector<Program> programs_for(const WorldTerms& terms) const;
 
   // Which of so many equal shares of the node's CPUs and GPUs the world's rank at `position` gets.
   // A lone world's ranks spread over the whole node. Among many, each rank has its slot's share.

@@ -11,7 +11,8 @@ constexpr Duration kRetryPause = std::chrono::seconds(1);
 
 FenceCommand::FenceCommand(const Plan& plan, Output& output, SupervisorLink& daemon)
     : plan_(plan), output_(output), daemon_(daemon) {
-  if (!plan.watch.fence_command.empty()) daemon.offer_to_fence(plan.set);
+  // In a job of many worlds, any name stands for all of them.
+  if (!plan.watch.fence_command.empty()) daemon.offer_to_fence(plan.many_worlds ? "*" : plan.set);
 }
 
 // A command that is under way is left to finish, whatever the log has come to say. Its entry covers

@@ -19,7 +19,7 @@ Watchdog::Watchdog(const Plan& plan, const World& world, ProgressSigns& signs, C
 }
 
 std::vector<RankFailed> Watchdog::serve(Time now, const SupervisorLink& daemon, bool held_up) {
-  const WorldState& state = daemon.notice().world;
+  const WorldState& state = daemon.notice().state_of(plan_.set);
   crew_.warn(state);
   if (state.set != world_.set || !state.current) hooks_.clear();
   if (over_ || state.set != world_.set) return {};
@@ -45,6 +45,7 @@ std::vector<RankFailed> Watchdog::serve(Time now, const SupervisorLink& daemon, 
 
 void Watchdog::count_time(Time now, const SupervisorLink& daemon, bool held_up) {
   const supervision::Notice& notice = daemon.notice();
+  const WorldState& state = notice.state_of(plan_.set);
   held_up = held_up || daemon.out_of_touch_for() != Duration();
   const Duration elapsed = now - std::exchange(counted_, now);
   const uint64_t bytes = output_.bytes_read();
@@ -55,16 +56,16 @@ void Watchdog::count_time(Time now, const SupervisorLink& daemon, bool held_up) 
   const bool could_run = !held_up && !awaits_reader && !slept;
   if (!notice.held && !notice.ended) {
     clock_.pass(counted, could_run);
-    if (could_run && !notice.world.current) awaited_for_ += counted;
+    if (could_run && !state.current) awaited_for_ += counted;
   }
-  if (plan_.in_place && !notice.world.current && has_transfer_moved()) awaited_for_ = {};
+  if (plan_.in_place && !state.current && has_transfer_moved()) awaited_for_ = {};
   if (signs_.take(now, output_)) {
     clock_.note_own_progress();
-    if (!notice.world.restart_asked) awaited_for_ = {};
+    if (!state.restart_asked) awaited_for_ = {};
     has_progressed_ = has_progressed_ || !held_up;
   }
-  if (std::exchange(reports_, notice.world.reports) < notice.world.reports)
-    clock_.note_report({.quiet = notice.world.quiet, .paused = notice.world.paused});
+  if (std::exchange(reports_, state.reports) < state.reports)
+    clock_.note_report({.quiet = state.quiet, .paused = state.paused});
 }
 
 bool Watchdog::has_transfer_moved() {

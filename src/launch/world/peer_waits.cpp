@@ -10,7 +10,7 @@ constexpr Duration kTimeForResult = std::chrono::seconds(3);
 bool PeerWaits::serve(Time now) {
   const Duration elapsed = timer_.lap(now);
   const supervision::Notice& notice = daemon_.notice();
-  const WorldState& logged = notice.world;
+  const WorldState& logged = notice.state_of(plan_.set);
   if (plan_.in_place || logged.set != world_.set) {
     in_init_for_ = deserted_for_ = {};
     return false;

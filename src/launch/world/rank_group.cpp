@@ -5,6 +5,7 @@
 #include "launch/environment/linked_libraries.hpp"
 #include "launch/environment/mpi_settings.hpp"
 #include "local/admin.hpp"
+#include "proctrack/open_files.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::launch {
@@ -142,6 +143,12 @@ void Crew::warn(const WorldState& state) {
 
 pid_t Crew::program_of(size_t position) const {
   return present_ ? present_->ranks.program_of(position) : 0;
+}
+
+// A lone world also answers for what its earlier ranks have left behind.
+std::optional<std::string> Crew::locked_file() const {
+  if (!plan_.many_worlds) return find_locked_file(getpid());
+  return present_ ? find_locked_file(present_->ranks.root()) : std::nullopt;
 }
 
 void Crew::kill(Time now, std::map<size_t, std::string> spared) {

@@ -38,6 +38,8 @@ class Crew {
   void warn(const WorldState& state);
   // As Ranks::program_of().
   [[nodiscard]] pid_t program_of(size_t position) const;
+  // A file that one of the ranks has locked, and that other nodes may have too.
+  [[nodiscard]] std::optional<std::string> locked_file() const;
   // Those that `spared` names, by position, go to the Leavers.
   void kill(Time now, std::map<size_t, std::string> spared);
   // If our last world has been replaced, what has detached from its ranks is killed.

@@ -5,6 +5,8 @@
 
 namespace pset::launch {
 
+using Scope = Unfit::Scope;
+
 constexpr Duration kTimeForRoom = std::chrono::seconds(6);
 // Process timeouts. Thousands of nodes may be opening the program on one file server.
 constexpr int kTimeoutsToStart = 4;
@@ -49,7 +51,8 @@ void Gate::serve(Time now) {
   if (step_ == Step::kRoom) await_room(now);
   if (step_ == Step::kCheck) check_health(now);
   // It does not leave, since all nodes may be waiting for the same file server.
-  if (does_output_hang(now)) give_way(now, "their output's file", "a write of its output hangs");
+  if (does_output_hang(now))
+    give_way(now, "their output's file", "a write of its output hangs", Scope::kWorld);
   const bool asks = step_ == Step::kSwap || step_ == Step::kAside;
   if (asks && now >= paused_until_ && swap_.world.version != Version()) swap(now);
 }
@@ -70,15 +73,15 @@ void Gate::await_room(Time now) {
     return;
   }
   constexpr std::string_view kReason = "its /dev/shm is full";
-  if (without_room_ >= kTimeForRoom) give_way(now, "room in /dev/shm", kReason);
-  leave_after_stall(without_room_, kReason);
+  if (without_room_ >= kTimeForRoom) give_way(now, "room in /dev/shm", kReason, Scope::kNode);
+  leave_after_stall(without_room_, kReason, Scope::kNode);
 }
 
 void Gate::note_slow_start(Time now, Duration time) {
   constexpr std::string_view kReason = "its ranks' start hangs";
   if (time >= kTimeoutsToStart * plan_.frozen_limit)
-    give_way(now, "their program or input", kReason);
-  leave_after_stall(time, kReason);
+    give_way(now, "their program or input", kReason, Scope::kWorld);
+  leave_after_stall(time, kReason, Scope::kWorld);
 }
 
 // Each step takes a new answer, since a stopped daemon's last word may be that it is in touch.
@@ -91,22 +94,24 @@ void Gate::note_lease(Time now, Time until, SupervisorLink& daemon) {
     daemon.ask();
     unleased_for_ += step;
     if (unleased_for_ > plan_.frozen_limit)
-      give_way(now, "a lease", "it is heard, but too late for a lease");
+      give_way(now, "a lease", "it is heard, but too late for a lease", Scope::kNode);
   }
 }
 
-void Gate::give_way(Time now, std::string_view awaited, std::string_view reason) {
+void Gate::give_way(Time now, std::string_view awaited, std::string_view reason, Scope scope) {
   if (step_ == Step::kShut || now < give_way_at_) return;
   give_way_at_ = now + kTimeForRoom;
   if (std::exchange(told_of_, awaited) != awaited)
     output_.say(fmt::format("this node's ranks wait for {}, or for a spare in its place", awaited));
-  submit(giving_way_, plan_.dir, {Swap{swap_.world, std::string(reason)}});
+  submit(giving_way_, plan_.dir,
+         {Swap{swap_.world, std::string(reason), {}, scope == Scope::kNode}});
 }
 
-void Gate::leave_after_stall(Duration waited, std::string_view reason) {
+void Gate::leave_after_stall(Duration waited, std::string_view reason, Scope scope) {
   const Duration limit = plan_.policy.stall;
   if (limit != Duration() && waited >= limit)
-    events_.emplace_back(Unfit{fmt::format("{}, even after {}", reason, format_duration(limit))});
+    events_.emplace_back(
+        Unfit{fmt::format("{}, even after {}", reason, format_duration(limit)), 1, scope});
 }
 
 void Gate::check_health(Time now) {
@@ -118,6 +123,7 @@ void Gate::check_health(Time now) {
     const std::optional<Result<>> outcome = check_->outcome(now);
     if (!outcome) return;
     if (!*outcome) swap_.reason = "its health check " + outcome->error().message;
+    swap_.of_node = !*outcome;
   }
   step_ = swap_.reason.empty() ? Step::kOpen : Step::kSwap;
   if (step_ == Step::kSwap) output_.say("this node asks to be swapped, since " + swap_.reason);

@@ -49,8 +49,8 @@ class Gate {
   };
 
   void await_room(Time now);
-  void give_way(Time now, std::string_view awaited, std::string_view reason);
-  void leave_after_stall(Duration waited, std::string_view reason);
+  void give_way(Time now, std::string_view awaited, std::string_view reason, Unfit::Scope scope);
+  void leave_after_stall(Duration waited, std::string_view reason, Unfit::Scope scope);
   void check_health(Time now);
   void swap(Time now);
 

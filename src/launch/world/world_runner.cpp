@@ -3,13 +3,16 @@
 #include <sysexits.h>
 
 #include "base/overloaded.hpp"
+#include "directory/job_status.hpp"
 #include "launch/environment/root_port.hpp"
 #include "launch/membership/block_member.hpp"
 #include "launch/membership/world_slots.hpp"
-#include "proctrack/open_files.hpp"
 
 namespace pset::launch {
 namespace {
+
+// No bell rings when output has been written.
+constexpr Duration kOutputLookInterval = std::chrono::milliseconds(5);
 
 bool asks_to_leave(int signal) { return !is_warning(signal) && signal != SIGTSTP; }
 
@@ -48,9 +51,12 @@ void WorldRunner::gather(Time start_until) {
   if (plan_.in_place && supervision_.stake() == Stake::kResults) stake_on_flush(Stake::kRanks);
   if (std::string why = output_.loss(); !why.empty())
     supervision_.note_loss({kResultsLost, std::move(why)});
+  if (finish_) finish_when_written(is_output_written);
   follow_other_nodes(is_output_written);
   end_world_when_settled();
   membership_->serve(current_time());
+  if (plan_.many_worlds) follow_own_end();
+  if (step_ != Step::kRunning) return;
   crew_.serve(current_time(), start_until);
   leavers_.serve(current_time());
   if (plan_.in_place) follow_rebuilds();
@@ -71,7 +77,8 @@ void WorldRunner::note_damage(Scratch::Damage damage) {
 
 bool WorldRunner::decide(bool held) {
   if (step_ != Step::kRunning) return serve_exit();
-  const Lease lease = membership_->lease();
+  Lease lease = membership_->lease();
+  if (is_last_attempt_) lease.until = kNever;
   gate_.note_lease(current_time(), lease.until, supervision_);
   events_.emplace_back(Tick{lease, held, supervision_.notice().in_touch});
   bool acted = false;
@@ -103,8 +110,9 @@ Duration WorldRunner::watch(Poller& poller) {
   poller.add(gate_.descriptor(), [] {});
   crew_.watch(poller);
   const Time now = current_time();
-  return events_.empty() ? std::min(machine_.deadline() - now, crew_.longest_wait(now))
-                         : Duration();
+  if (!events_.empty()) return {};
+  return std::min({machine_.deadline() - now, crew_.longest_wait(now),
+                   finish_ ? kOutputLookInterval : kTickInterval});
 }
 
 void WorldRunner::pass_signal_on(int signal, Time sent_to_all) {
@@ -134,6 +142,50 @@ void WorldRunner::follow_other_nodes(bool is_output_written) {
   if (peer_waits_.serve(now)) events_.emplace_back(PeersGone{});
 }
 
+// To its Machine, a declared world's end is like the job's.
+void WorldRunner::follow_own_end() {
+  if (has_ended_ || node_.job.is_over()) return;
+  const supervision::WorldNews* news = supervision_.notice().find(plan_.set);
+  if (news != nullptr && news->end) {
+    const End& end = *news->end;
+    const World& world = machine_.world();
+    if (end.status != 0 && world.is_local(0))
+      output_.say(fmt::format("the world has ended with status {}: {}", end.status, end.reason));
+    is_last_attempt_ = logged().set == world.set;
+    quits_alone_ = true;
+    events_.emplace_back(JobEnded{end.status, end.reason, is_last_attempt_});
+  } else if (!machine_.has_ranks() && events_.empty() && membership_->has_moved_on()) {
+    quits_alone_ = true;
+    begin_exit({});
+  }
+}
+
+// A job's status waits for every launcher's report, but a declared world's is final at once. So
+// the meeting must know of all that would keep it from being 0.
+void WorldRunner::arrive(Ending ending) {
+  gate_.cancel();
+  if (plan_.many_worlds && ending.kind == Ending::Kind::kFinished) {
+    finish_ = ending;
+  } else {
+    early_finish_.arrive(current_time(), ending, !crew_.doubt().empty(), *membership_);
+  }
+}
+
+void WorldRunner::finish_when_written(bool is_written) {
+  const Time now = current_time();
+  const bool hangs = !is_written && gate_.does_output_hang(now);
+  // A slow reader must not hold up the world's repair.
+  if (!is_written && !hangs && !is_over(machine_.world().set)) return;
+  if (hangs) output_.note_loss("a write to its file hangs");
+  if (!crew_.doubt().empty()) output_.say(crew_.doubt());
+  Ending ending = std::exchange(finish_, std::nullopt).value_or(Ending());
+  if (!crew_.doubt().empty() || !output_.loss().empty()) {
+    ending.rank = machine_.world().local[0].rank;
+    ending.status = kResultsLost;
+  }
+  early_finish_.arrive(now, ending, ending.status != 0, *membership_);
+}
+
 // The job's status waits for every node that has a stake, and so for its part in the last flush.
 void WorldRunner::stake_on_flush(Stake least) {
   if (plan_.flush) supervision_.set_least_stake(least);
@@ -148,7 +200,8 @@ void WorldRunner::end_world_when_settled() {
     if (current_time() < due_end_->second) return;
     keeper->end();
   }
-  membership_->end_world(due_end_->first);
+  membership_->end_world(keeper && plan_.many_worlds ? keeper->amend(due_end_->first)
+                                                     : due_end_->first);
   due_end_.reset();
 }
 
@@ -169,7 +222,7 @@ void WorldRunner::let_ranks_go() {
 void WorldRunner::look_for_locks(Time now) {
   if (!machine_.must_free_locks() || now < look_for_locks_at_) return;
   look_for_locks_at_ = now + plan_.frozen_limit;
-  if (const auto file = find_locked_file()) events_.emplace_back(LockHeld{*file});
+  if (const auto file = crew_.locked_file()) events_.emplace_back(LockHeld{*file});
 }
 
 void WorldRunner::follow_rebuilds() {
@@ -244,11 +297,7 @@ void WorldRunner::carry_out(const Effect& effect) {
                    }
                  },
                  [&](KillRanks) { kill_ranks(current_time()); },
-                 [&](const Arrive& arrive) {
-                   gate_.cancel();
-                   early_finish_.arrive(current_time(), arrive.ending, !crew_.doubt().empty(),
-                                        *membership_);
-                 },
+                 [&](const Arrive& arrival) { arrive(arrival.ending); },
                  [&](Confirm) { membership_->confirm(); },
                  [&](const GiveWay& how) { gate_.step_aside(machine_.world(), how); },
                  [&](Linger) {
@@ -285,7 +334,10 @@ void WorldRunner::start_ranks(const StartRanks& start) {
 void WorldRunner::kill_ranks(Time now) {
   were_ranks_cut_short_ = true;
   // The job would not wait for a node that it has replaced.
-  if (gate_.does_output_hang(now)) {
+  const bool hangs = gate_.does_output_hang(now);
+  if (hangs && plan_.many_worlds) {
+    output_.note_loss("a write to its file hangs");
+  } else if (hangs) {
     supervision_.owe_output(true);
     supervision_.send();
   }

@@ -64,16 +64,20 @@ class WorldRunner {
   [[nodiscard]] Duration watch(Poller& poller);
 
   // Takes what has befallen the whole node.
-  void take(Event event) { events_.push_back(std::move(event)); }
+  void take(Event event) { membership_->hear(std::move(event)); }
   void note_flap();
   void note_damage(Scratch::Damage damage);
   // The bystander has told whether a signal to the launcher went to the ranks too.
   void pass_signal_on(int signal, Time sent_to_all);
   void signal_leavers(int signal) { leavers_.signal(signal); }
 
+  [[nodiscard]] const std::string& name() const { return plan_.set; }
+  [[nodiscard]] Output& output() { return output_; }
   [[nodiscard]] Step step() const { return step_; }
   // Only after kRunning.
   [[nodiscard]] const Quit& quit() const { return quit_; }
+  // Only after kRunning: the world has ended or moved on, which is nothing to the node.
+  [[nodiscard]] bool quits_alone() const { return quits_alone_; }
   // The last that was started.
   [[nodiscard]] const World& world() const { return machine_.world(); }
   [[nodiscard]] bool asks_for_requeue() const { return joint_exit_.asks_for_requeue(); }
@@ -86,10 +90,15 @@ class WorldRunner {
 
  private:
   // world_runner.cpp has these.
-  [[nodiscard]] const WorldState& logged() const { return supervision_.notice().world; }
+  [[nodiscard]] const WorldState& logged() const {
+    return supervision_.notice().state_of(plan_.set);
+  }
   [[nodiscard]] const World& last_world() const;
   [[nodiscard]] bool is_over(const SetName& world) const;
   void follow_other_nodes(bool is_output_written);
+  void follow_own_end();
+  void arrive(Ending ending);
+  void finish_when_written(bool is_written);
   void end_world_when_settled();
   void let_ranks_go();
   void look_for_locks(Time now);
@@ -137,6 +146,11 @@ class WorldRunner {
   bool were_ranks_cut_short_ = false;            // in the last world
   bool has_ended_ = false;                       // the Machine has been given a JobEnded
   std::optional<std::pair<End, Time>> due_end_;  // to go to the log, by that time at the latest
+
+  // Of a declared world.
+  std::optional<Ending> finish_;  // for the meeting, once the ranks' output has been written
+  bool is_last_attempt_ = false;  // the world has ended with our ranks, which need no lease now
+  bool quits_alone_ = false;
 
   Step step_ = Step::kRunning;
   Quit quit_;

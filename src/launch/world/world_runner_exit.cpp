@@ -11,6 +11,12 @@ void WorldRunner::begin_exit(Quit quit) {
   if (step_ != Step::kRunning) return;
   step_ = Step::kSaving;
   stays_until_ = current_time() + plan_.policy.grace;
+  // A world that has ended by itself has brought its doubt to its last meeting.
+  if (quits_alone_) {
+    membership_->give_slots_back();
+    step_ = Step::kSettling;
+    return;
+  }
   if (!crew_.doubt().empty()) supervision_.note_loss({kResultsLost, std::string(crew_.doubt())});
   if (!quit.orderly) return;
   joint_exit_.note_ranks_gone();
@@ -62,8 +68,8 @@ void WorldRunner::take_next_step() {
   if (step_ != Step::kAwaitsLeavers) return;
   if (Keeper* keeper = crew_.keeper()) {
     std::ignore = keeper->serve(current_time());
-    if (quit_.job_over) keeper->say_farewell();
-    keeper->report_lost_seal(supervision_);
+    if (quit_.job_over && !quits_alone_) keeper->say_farewell();
+    if (!quits_alone_) keeper->report_lost_seal(supervision_);
   }
   supervision_.serve(current_time());
   if (quit_.orderly) report_ranks_cut_short();
@@ -71,6 +77,7 @@ void WorldRunner::take_next_step() {
 }
 
 bool WorldRunner::report_results() {
+  if (quits_alone_) return output_.is_drained() && output_.loss().empty();
   if (Keeper* keeper = crew_.keeper()) keeper->report_lost_seal(supervision_);
   if (quit_.orderly) report_ranks_cut_short();
   return leavers_.empty() && output_.is_drained() && output_.loss().empty() &&

@@ -1,0 +1,56 @@
+#include "launch/node/world_runners.hpp"
+
+#include "launch/node/world_plan.hpp"
+
+namespace pset::launch {
+
+Result<WorldRunner*> WorldRunners::add_only_world() {
+  return WorldRunner::open(plan_, node_, output_).map([&](std::unique_ptr<WorldRunner> runner) {
+    return runners_.emplace_back(std::move(runner)).get();
+  });
+}
+
+Result<bool> WorldRunners::add_new_worlds(Time deadline) {
+  bool has_added = false;
+  for (const supervision::WorldNews& news : node_.supervision.notice().worlds) {
+    const std::string& name = news.terms.set;
+    // The notice and the view come by different ways, and either may be the older.
+    if (news.end || !node_.pool.claim(name) || names_.contains(name)) continue;
+    if (has_added && current_time() >= deadline) break;
+    if (const Result<> added = add(news.terms); !added) return tl::unexpected(added.error());
+    has_added = true;
+  }
+  return has_added;
+}
+
+Result<> WorldRunners::add(const WorldTerms& terms) {
+  Plan plan = plan_for_world(plan_, terms);
+  const Result<Output*> output = outputs_.open(plan);
+  if (!output) return tl::unexpected(output.error());
+  Result<std::unique_ptr<WorldRunner>> runner = WorldRunner::open(std::move(plan), node_, **output);
+  if (!runner) return tl::unexpected(runner.error());
+  runners_.emplace_back(*std::move(runner))->follow_job();
+  names_.insert(terms.set);
+  node_.supervision.follow_world(terms.set);
+  return {};
+}
+
+void WorldRunners::remove_done() {
+  for (std::unique_ptr<WorldRunner>& runner : runners_) {
+    if (runner->step() != WorldRunner::Step::kDone) continue;
+    const std::string name = runner->name();
+    Output& output = runner->output();
+    if (!plan_.many_worlds) only_world_ = runner->world();
+    runner.reset();
+    if (names_.erase(name) == 0) continue;
+    outputs_.close(output);
+    node_.supervision.unfollow_world(name);
+  }
+  std::erase(runners_, nullptr);
+}
+
+bool WorldRunners::has_one_before(WorldRunner::Step step) const {
+  return std::ranges::any_of(runners_, [&](const auto& runner) { return runner->step() < step; });
+}
+
+}  // namespace pset::launch

@@ -1,0 +1,71 @@
+// What a Machine does otherwise if its world is one of many.
+#include "machine_fixture.hpp"
+
+namespace pset::launch {
+namespace {
+
+class OneOfMany : public MachineTest {
+ protected:
+  OneOfMany() { machine_ = Machine({.is_one_of_many = true}); }
+};
+
+TEST_F(OneOfMany, ACrashDoesNotWaitForAnotherWorldsLostNode) {
+  begin();
+  clear_at_ = clocks_.now + 1h;
+  EXPECT_EQ(crash(2, SIGSEGV), "start");
+  EXPECT_TRUE(released_);
+}
+
+TEST_F(OneOfMany, NewMembersWaitForTheLostOnesAndSoDoesACrashMeanwhile) {
+  begin();
+  clear_at_ = clocks_.now + 1s;
+  end_with(Checked{PSET_STATE_CHANGED});
+  EXPECT_EQ(meet({}, kOtherShape), "start");
+  EXPECT_FALSE(released_);
+  end_with(Checked{PSET_STATE_CHANGED});
+  EXPECT_EQ(meet({Kind::kRestarted, 0, 1}, kOtherShape), "start");
+  EXPECT_FALSE(released_);
+  EXPECT_EQ(run_for(1s), "release");
+}
+
+TEST_F(OneOfMany, AShutGateStillHoldsTheRanksBack) {
+  begin();
+  clear_at_ = kNever;
+  EXPECT_EQ(crash(2, SIGSEGV), "start");
+  EXPECT_FALSE(released_);
+}
+
+TEST_F(OneOfMany, ItsOwnTroubleEndsTheWorldAndComesToNoMeeting) {
+  begin();
+  EXPECT_EQ(step(Unfit{"why", 3, Unfit::Scope::kWorld}), "end:3 kill");
+  EXPECT_EQ(step(Unfit{"why", 3, Unfit::Scope::kWorld}), "");
+  EXPECT_EQ(step(RanksGone{}), "");
+  EXPECT_EQ(step(JobEnded{3}), "quit:3");
+}
+
+TEST_F(OneOfMany, TheNodesTroubleMakesItLeave) {
+  begin();
+  EXPECT_EQ(step(Unfit{"why"}), "say kill");
+  EXPECT_EQ(step(RanksGone{}), "quit:1");
+}
+
+TEST_F(OneOfMany, ANewcomerThatLacksTheProgramGivesWayAndStaysInTheJob) {
+  restarts_ = 1;
+  begin();
+  EXPECT_EQ(step(RankExited{2, 127}), "kill");
+  EXPECT_EQ(step(RanksGone{.ran = false}), "give-way");
+  EXPECT_EQ(run_for(1min), "");
+  EXPECT_EQ(step(MustStay{}), "arrive");
+}
+
+TEST_F(OneOfMany, OneNodesDoubtOutweighsTheOthersFinish) {
+  const Ending doubt{Kind::kFinished, 2, 74};
+  EXPECT_LT(doubt.order(), Ending{Kind::kFinished}.order());
+  EXPECT_GT(doubt.order(), Ending{Kind::kSuperseded}.order());
+  begin();
+  EXPECT_EQ(step(RanksGone{}), "arrive");
+  EXPECT_EQ(meet(doubt), "end:74");
+}
+
+}  // namespace
+}  // namespace pset::launch
