@@ -40,3 +40,18 @@ Its slots there are exchanged for spares instead, and become spares themselves, 
 
 Deleting a set ousts its nodes, and later ranks then wait for those nodes' leases. A world that its own launchers end has no successor, so that entry ousts nobody.
 An operator's end does oust, since the ranks still run, maybe on a node that is cut off.
+
+## Costs
+
+This is the CPU time of planning one event and applying it twice, in the planner's test rig, with no network or disk. Each world has 32 slots on two nodes. Each figure is the mean of 20 events in one run, on a loaded machine.
+
+| Event | 50 worlds | 1,000 worlds |
+| --- | --- | --- |
+| A commit in memory | 3 µs | 5 µs |
+| A new version and its meeting | 6 µs | 12 µs |
+| A lost node, with spares | 28 µs | 49 µs |
+| A lost node, without spares | 42 µs | 141 µs |
+| A world's end, while 20 worlds are short | 34 µs | 64 µs |
+| A world's start | 22 µs | 22 µs |
+
+A repair looks only at the struck worlds if every set is a world and none is short. Otherwise the coordinator still walks all sets, as it always has. The other daemons never do.
