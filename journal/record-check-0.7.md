@@ -2,7 +2,8 @@
 
 A model that wrote none of pset's code listed what the manual promises about this release's changes to the core. It then recorded
 what real clients sent and got back while nodes failed under load, and checked each record against those promises and the older ones.
-It found no broken promise. Two older checks have failed at 40 nodes, because they are stricter than the manual. Both were left as they are.
+It found no broken promise. Two older checks failed at 40 nodes, because they were stricter than the manual.
+[A second check](record-check-0.7-again.md) has replaced those two, and covers `--flush` too.
 
 The checker is the one that was used on 0.6.0, with additions, and is not in this repository. All nodes were on one machine with 32 cores,
 whose load average was between 5 and 160. In the runs *on cables*, each node had a network namespace of its own on a bridge.
