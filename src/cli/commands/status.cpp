@@ -262,11 +262,15 @@ std::string render_spares(const Json& job) {
   return text;
 }
 
+// Of many worlds, the line "short" has the names, and a few sets show the reason.
 std::string render_vacancies(const Json& job) {
+  constexpr size_t kMostAmongWorlds = 2;
+  const size_t most = job["worlds"].is_null() ? SIZE_MAX : kMostAmongWorlds;
+  size_t count = 0;
   std::string text;
   for (const Json& set : job["sets"]) {
     const std::string vacant = set["vacant"];
-    if (vacant.empty()) continue;
+    if (vacant.empty() || ++count > most) continue;
     const std::string name = fmt::format("{}@{}", text_of(set["name"]), text_of(set["version"]));
     text += line("vacant", fmt::format("{} {}", name, named("rank", vacant)));
     for (const Json& group : job["vacancies"]) {
@@ -276,6 +280,7 @@ std::string render_vacancies(const Json& job) {
       text += line("", which + text_of(group["why"]));
     }
   }
+  if (count > most) text += line("vacant", "in " + counted(count - most, "more set"));
   if (text.empty()) text = line("vacant", "none");
   if (job["emptied"].empty()) return text;
   return text + line("emptied", "no member is left in " + printable(list_some(job["emptied"])));

@@ -33,6 +33,8 @@ struct Fault {
 
   // From the first sign of it until `time`.
   [[nodiscard]] Duration before_verdict() const;
+  // From that sign until work went on, or at most until `last`.
+  [[nodiscard]] std::pair<Duration, Duration> standstill(Duration last) const;
 };
 
 // An election, a change of the roster, an operator's action, the beginning or the end.

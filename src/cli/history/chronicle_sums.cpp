@@ -38,6 +38,12 @@ Duration Fault::before_verdict() const {
   return std::accumulate(stages.times.begin(), stages.times.begin() + count, Duration());
 }
 
+std::pair<Duration, Duration> Fault::standstill(Duration last) const {
+  const Duration from = time - before_verdict();
+  const Duration taken = std::max(recovery.taken, outage.value_or(Duration()));
+  return {from, recovery.pending() ? last : std::min(from + taken, last)};
+}
+
 std::vector<Duration> Chronicle::recoveries() const {
   std::vector<Duration> times;
   for (const Fault& fault : faults) {
@@ -89,11 +95,8 @@ TimeShares Chronicle::time_shares() const {
   if (!worlds.empty()) return shares_of_worlds(*this);
   if (last <= begin) return {};
   std::vector<std::pair<Duration, Duration>> spans;
-  for (const Fault& fault : faults) {
-    const Duration from = fault.time - fault.before_verdict();
-    const Duration taken = std::max(fault.recovery.taken, fault.outage.value_or(Duration()));
-    spans.emplace_back(from, fault.recovery.pending() ? last : std::min(from + taken, last));
-  }
+  spans.reserve(faults.size());
+  for (const Fault& fault : faults) spans.push_back(fault.standstill(last));
   std::ranges::sort(spans);
   Duration restarting{};
   for (Duration counted_until = begin; const auto& [from, to] : spans) {

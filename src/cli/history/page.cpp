@@ -29,8 +29,9 @@ svg { width: 100%; font-size: 12px } line { stroke: #dfe4ec } .note { fill: #566
 .fault { fill: #c62828 } .recovery { fill: #00796b } .version { fill: #3566c4 }
 .milestone { fill: #566173 } polyline { fill: none; stroke: #3566c4; stroke-width: 1.5 }
 .memory { fill: #fff; stroke: #3566c4 } .slow { fill: #8e44ad; opacity: 0.3 }
-.life { fill: #d3e0f2 } .life.failed { fill: #f6c3c0 } .life.short { fill: #fbd38d }
-.commits { stroke: #3566c4 } .faults { stroke: #c62828; stroke-width: 2.5 }
+.life { fill: #d3e0f2 } .life.failed { fill: #f6c3c0 }
+.outages { stroke: #f5a000; stroke-width: 10 } .commits { stroke: #3566c4; stroke-width: 1.5 }
+.faults { stroke: #c62828; stroke-width: 2.5 }
 .racks div { font-size: 10px; color: #566173 } .racks .hit { color: #c62828; font-weight: bold }
 .racks span { display: grid; gap: 1px; grid-template-columns: repeat(var(--columns), 9px) }
 .legend { gap: 16px; margin-bottom: 10px } .legend i { display: inline-block; margin-right: 5px }
@@ -43,6 +44,7 @@ i.coordinator { outline: 2px solid #00796b; z-index: 1 }
 table { border-collapse: collapse; width: 100% } th { color: #566173 }
 td, th { text-align: left; vertical-align: top; padding: 3px 16px 3px 0;
          overflow-wrap: break-word; border-bottom: 1px solid #dfe4ec }
+.causes { font-size: 12px } .causes td:nth-child(3), .causes td:last-child { width: 14% }
 td:first-child, th { white-space: nowrap }
 </style>
 )";
@@ -67,7 +69,8 @@ std::string render_row(const Row& row, const char* tag) {
   return html + "</tr>\n";
 }
 
-std::string render_table(const char* title, const Row& head, const std::vector<Row>& rows) {
+std::string render_table(const char* title, const Row& head, const std::vector<Row>& rows,
+                         const char* style = "") {
   std::string html = fmt::format("<h2>{}</h2>\n", title);
   if (rows.empty()) return html + "<p>None.</p>\n";
   const size_t first = rows.size() - std::min(rows.size(), kMostRows);
@@ -75,7 +78,7 @@ std::string render_table(const char* title, const Row& head, const std::vector<R
     html += fmt::format("<p>The last {} of {}. <code>pset log</code> has all.</p>\n", kMostRows,
                         rows.size());
   }
-  html += "<div class=\"rows\"><table>" + render_row(head, "th");
+  html += fmt::format("<div class=\"rows {}\"><table>", style) + render_row(head, "th");
   for (size_t row = first; row < rows.size(); ++row) html += render_row(rows[row], "td");
   return html + "</table></div>\n";
 }
@@ -284,7 +287,7 @@ std::string render_tables(const Chronicle& story) {
   return render_table(
              "Faults",
              {"Logged at", "Hosts", "What", "Ranks", "New versions", "Recovery", "Work lost"},
-             faults) +
+             faults, "causes") +
          render_table_of_worlds(story) + render_stages(story) + render_slow_nodes(story) +
          render_table("Elections and operators", {"Logged at", "What"}, milestones) +
          (sets.empty() && !worlds.empty()

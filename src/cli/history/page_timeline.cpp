@@ -46,7 +46,8 @@ class Timeline {
 
  private:
   void add(Lane& lane, Duration time, double weight, const std::string& title) const {
-    Mark& mark = lane[kLeft + (axis_.x_of(time) - kLeft) / kMarkWidth * kMarkWidth];
+    Mark& mark = lane[kLeft + std::min(axis_.x_of(time) - kLeft, TimeAxis::kWidth - 1) /
+                                  kMarkWidth * kMarkWidth];
     mark.total += weight;
     if (mark.events++ > 0 && weight <= mark.weight) return;
     mark.weight = weight;

@@ -25,6 +25,20 @@ std::string render_commits(const Chronicle& world, const TimeAxis& axis, int top
   return path.empty() ? "" : fmt::format(R"(<path class="commits" d="{}"/>)", path);
 }
 
+// Only those that are long enough to show, so a lane has few.
+std::string render_outages(const Chronicle& world, const TimeAxis& axis, int top) {
+  std::string path;
+  int drawn_until = 0;
+  for (const Fault& fault : world.faults) {
+    const auto [from, to] = fault.standstill(world.last);
+    const int left = std::max(axis.x_of(from), drawn_until);
+    if (axis.x_of(to) - left < kMarkWidth) continue;
+    drawn_until = axis.x_of(to);
+    path += fmt::format("M{} {}H{}", left, top + kBarHeight / 2, drawn_until);
+  }
+  return path.empty() ? "" : fmt::format(R"(<path class="outages" d="{}"/>)", path);
+}
+
 std::string render_faults(const Chronicle& world, const TimeAxis& axis, int top) {
   std::map<int, std::vector<const Fault*>> columns;
   for (const Fault& fault : world.faults)
@@ -53,7 +67,7 @@ std::string render_lane(const Chronicle& world, const TimeAxis& axis, int top) {
       to_text(facts.phase), left, top, std::max(axis.x_of(world.last) - left, 2), kBarHeight,
       escape_html(facts.name), counted(facts.restarts, "restart"),
       render_slow_bands(world, facts.name, axis, top, kBarHeight) +
-          render_commits(world, axis, top),
+          render_outages(world, axis, top) + render_commits(world, axis, top),
       render_faults(world, axis, top));
 }
 
@@ -82,8 +96,8 @@ std::string render_worlds(const Chronicle& story) {
     top += kLaneHeight;
   }
   std::string html = fmt::format(
-      "<h2>Worlds</h2>\n<p>A bar is a world's life, and is pink if the world failed, and orange if "
-      "it lacks ranks. A blue tick is a checkpoint, and a red one is a fault. <code>pset report "
+      "<h2>Worlds</h2>\n<p>A bar is a world's life, and is pink if the world failed. A blue tick "
+      "is a checkpoint, a red one is a fault, and orange is the wait after it. <code>pset report "
       "--world NAME</code> draws one world's progress.</p>\n"
       R"(<svg viewBox="0 0 {} {}" role="img" aria-label="Worlds">{}{}</svg>)"
       "\n",

@@ -106,19 +106,8 @@ const char* explain_unasked(const Change& change, const View& before) {
   return is_renewal(change, before) ? "renewed on request" : "spares filled vacant ranks";
 }
 
-// Empty if it neither starts nor ends a declared world.
-std::string explain_worlds(const Change& change) {
-  std::vector<std::string> clauses;
-  for (const WorldTerms& terms : change.worlds_started) clauses.push_back(terms.set + " started");
-  for (const auto& [world, end] : change.worlds_ended)
-    clauses.push_back(
-        fmt::format("{} ended with status {}: {}", world.name, end.status, end.reason));
-  return fmt::format("{}", fmt::join(clauses, "; "));
-}
-
 const char* asker_of_worlds(const Change& change) {
-  const auto is_own = [](const EndWorld& ended) { return ended.world.version != Version(); };
-  return std::ranges::any_of(change.worlds_ended, is_own) ? kLauncher : kOperator;
+  return is_by_launchers(change) ? kLauncher : kOperator;
 }
 
 const WorldRecord* flushing_world(const FlushNote& note, const Directory& directory) {
@@ -174,9 +163,12 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
     };
     for (const RepairStages& repair : decode_stages(entry->stages)) repairs_[repair.epoch] = repair;
     tell(apply_to_roster(*entry), nullptr);
+    bool follows_worlds_end = false;  // that its launchers gave, in the change before
     for (Change& change : JobLog::batch_of(*entry).changes) {
       // A conclusion is told as the deed of whoever ended the job.
       if (change.end) ended_by = {change.author, change.origin};
+      if (change.end) is_ended_by_launcher_ = follows_worlds_end || is_by_launchers(change);
+      follows_worlds_end = is_by_launchers(change);
       if (conclusion_in(change)) std::tie(change.author, change.origin) = ended_by;
       time =
           entry->time + std::clamp<Duration>(change.delay.value_or(Duration()), {}, kLongestDelay);
@@ -249,6 +241,7 @@ std::optional<NodeId> Replay::origin_of(const Change& change) const {
 
 std::string Replay::author_of(const Change& change) const {
   if (is_launcher(directory_, change.author)) return kLauncher;
+  if (is_ended_by_launcher_ && (change.end || conclusion_in(change))) return kLauncher;
   if (change.author != ProcessId()) return fmt::format("process {}", change.author.value);
   if (!change.kept) return kOperator;
   return worlds_.has(change.kept->set.name) ? "rank" : "observer";

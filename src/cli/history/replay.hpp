@@ -116,6 +116,7 @@ class Replay {
   Index leases_over_at_;
   JobId job_;
   Term term_;
+  bool is_ended_by_launcher_ = false;  // the job's end has come from that of a declared world
 };
 
 // "ocean@7", or "ocean deleted".

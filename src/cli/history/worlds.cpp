@@ -1,5 +1,7 @@
 #include "cli/history/worlds.hpp"
 
+#include <algorithm>
+
 #include "base/duration.hpp"
 #include "base/overloaded.hpp"
 #include "client/options.hpp"
@@ -54,6 +56,21 @@ std::string explain_note(const WorldNote& note) {
           },
           [](const auto&) { return std::string(); }},
       note.what);
+}
+
+std::string explain_worlds(const Change& change) {
+  std::vector<std::string> clauses;
+  for (const WorldTerms& terms : change.worlds_started) clauses.push_back(terms.set + " started");
+  for (const auto& [world, end] : change.worlds_ended)
+    clauses.push_back(
+        fmt::format("{} ended with status {}: {}", world.name, end.status, end.reason));
+  return fmt::format("{}", fmt::join(clauses, "; "));
+}
+
+// An operator names no version.
+bool is_by_launchers(const Change& change) {
+  return std::ranges::any_of(
+      change.worlds_ended, [](const EndWorld& ended) { return ended.world.version != Version(); });
 }
 
 bool is_first_progress(const WorldNote& note) {

@@ -21,6 +21,10 @@ struct WorldEnd {
 
 // Empty for one that only launchers need.
 [[nodiscard]] std::string explain_note(const WorldNote& note);
+// Empty if it neither starts nor ends a declared world.
+[[nodiscard]] std::string explain_worlds(const Change& change);
+// Whether launchers end their declared world in it.
+[[nodiscard]] bool is_by_launchers(const Change& change);
 [[nodiscard]] bool is_first_progress(const WorldNote& note);
 [[nodiscard]] bool is_launcher(const Directory& directory, ProcessId process);
 
