@@ -84,6 +84,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [worlds-in-the-log](worlds-in-the-log.md): Worlds in the log, and who gets the spares.
 - [finished-nodes](finished-nodes.md): Why a world outlives the nodes that have finished.
 - [rank-0s-input](rank-0s-input.md): Giving every world the same input.
+- [commands-for-many-worlds](commands-for-many-worlds.md): Requeues, statuses and the report of an ensemble.
 - [binding](binding.md): Which cores and GPUs a rank gets.
 - [nodes-of-different-sizes](nodes-of-different-sizes.md): Numbering the slots of nodes of different sizes.
 - [fence](fence.md): How launchers gather their ranks' addresses.

@@ -32,5 +32,6 @@ for cycle in 1 2 3; do
     END { for (cell = 1; cell in sum; cell++) printf "%.17g\n", sum[cell] / count }' \
     "$@" >"draft.$PSET_STAMP"
   mv "draft.$PSET_STAMP" "$analysis"
-  echo "cycle $cycle: the mean of $# forecasts begins with $(head -n 1 "$analysis")"
+  awk -v words="cycle $cycle: the mean of $# forecasts begins with" \
+    'NR == 1 { printf "%s %.6f\n", words, $1 }' "$analysis"
 done

@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""Runs Tidewater, an unmodified MPI program, one with checkpoints in memory, and Tidewater in
-Fortran with the MPI library, each without faults and with them, and compares the results."""
+"""Runs Tidewater, an unmodified MPI program, one with checkpoints in memory, an ensemble, and
+Tidewater in Fortran with the MPI library, each without faults and with them, and compares the
+results."""
 
 import argparse
 import contextlib
+import os
 import re
 import signal
 import subprocess
@@ -19,6 +21,7 @@ STEPS = 1500
 LAYOUT = Path(__file__).with_name("layout.toml")
 COUPLED = Path(__file__).resolve().parents[1] / "coupled"
 IN_PLACE = COUPLED.with_name("tidewater-mpi")
+ENSEMBLE = COUPLED.with_name("ensemble")
 REBUILT = r"coupled@\d+ runs from step"
 CHECKPOINT = r"checkpoint at step"
 
@@ -140,6 +143,45 @@ def show_in_memory(programs: Path, folder: Path) -> bool:
         return compare(expected, result(job))
 
 
+def start_ensemble(programs: Path, folder: Path, *arguments: str) -> LocalJob:
+    return LocalJob(programs / "pset", folder / "state", [
+        "--mpi", "--nodes", "2", "--spare-nodes", "1", "--layout", ENSEMBLE / "layout.toml",
+        "--chdir", folder / "{world}", "--", "env", "OMPI_MCA_mpi_yield_when_idle=1",
+        f"PATH={programs}:{os.environ['PATH']}", folder.parent / "member", *arguments], show)
+
+
+def energies(job: LocalJob) -> str:
+    """Those of the members that are meant to finish."""
+    found = dict(re.findall(r"(member\.0[0-2]): energy (\S+)", "\n".join(job.lines)))
+    if len(found) != 3:
+        raise JobError(f"only {sorted(found)} have finished")
+    return " ".join(found[name] for name in sorted(found))
+
+
+def show_ensemble(programs: Path, folder: Path) -> bool:
+    say("An ensemble: 4 MPI worlds of 2 ranks on 2 nodes, and a spare node")
+    subprocess.run(["mpicc.openmpi", "-O2", ENSEMBLE / "member.c", "-o", folder / "member"],
+                   check=True)
+    with start_ensemble(programs, folder / "ensemble-calm", "80", "0") as job:
+        if status := job.finish():
+            raise JobError(f"the job ended with status {status}")
+        expected = energies(job)
+    say("The same again, slowed down, and member.03 always crashes")
+    with start_ensemble(programs, folder / "ensemble-stormy", "80", "60", "3") as job:
+        job.await_line("member.00: starting")
+        job.await_answer(lambda found: found["worlds"][0]["checkpoint"], "worlds", "member.00")
+        say("Killing node 0, with member.00 and member.01")
+        job.kill_launched_node(0)
+        status = job.finish()
+        say(f"The job has member.03's status, {status}, and `pset worlds` shows:")
+        for line in job.text_of("worlds").splitlines():
+            show(line)
+        worlds = job.ask("worlds")["worlds"]
+        if [world["status"] for world in worlds] != [0, 0, 0, status] or worlds[2]["restarts"]:
+            raise JobError("only member.03 was to fail, and member.02 was not to restart")
+        return compare(expected, energies(job))
+
+
 def start_in_place(programs: Path, folder: Path, step_ms: int) -> tuple[LocalJob, list[str]]:
     """Returns the job, and what its launchers are told."""
     (checkpoints := folder / "checkpoints").mkdir(parents=True)
@@ -206,7 +248,8 @@ def main() -> int:
     try:
         with tempfile.TemporaryDirectory(prefix="pset-demo-") as folder:
             equal = [act(programs, Path(folder))
-                     for act in (show_tidewater, show_mpi, show_in_memory, show_in_place)]
+                     for act in (show_tidewater, show_mpi, show_in_memory, show_ensemble,
+                                 show_in_place)]
             return 0 if all(equal) else 1
     except (JobError, OSError, subprocess.CalledProcessError) as error:
         print(f"demo: {error}", file=sys.stderr)

@@ -79,13 +79,24 @@ class LocalJob:
         reader.join()
         return status
 
-    def ask(self, *command: str) -> Any:
-        """What a `pset` command says, as JSON."""
-        answer = subprocess.run([self._pset, *command, "--json", "--dir", self.state],
+    def text_of(self, *command: str) -> str:
+        """What a `pset` command prints."""
+        answer = subprocess.run([self._pset, *command, "--dir", self.state],
                                 capture_output=True, text=True)
         if answer.returncode != 0:
             raise JobError(f"pset {' '.join(command)}: {answer.stderr or answer.stdout}")
-        return json.loads(answer.stdout)
+        return answer.stdout
+
+    def ask(self, *command: str) -> Any:
+        """The same, as JSON."""
+        return json.loads(self.text_of(*command, "--json"))
+
+    def await_answer(self, holds: Callable[[Any], object], *command: str) -> None:
+        deadline = time.monotonic() + PATIENCE_S
+        while not holds(self.ask(*command)):
+            if time.monotonic() > deadline:
+                raise JobError(f"pset {' '.join(command)} has not moved on in {PATIENCE_S} s")
+            time.sleep(0.05)
 
     def pid_of(self, name: str, rank: int) -> int:
         """The OS process that now holds a rank of a set."""

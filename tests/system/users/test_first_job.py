@@ -1,4 +1,4 @@
-"""Plays the commands of docs/first-job.md, and holds their output against the page's."""
+"""Plays the commands of the manual's tutorials, and holds their output against the pages'."""
 
 import os
 import re
@@ -9,14 +9,14 @@ from harness import BIN, ROOT
 
 def pattern_for(line):
     """Times, addresses and counts differ from run to run."""
-    line = re.sub(r"(?<=recovery )\S+(?=;)", "DURATION", line)
+    line = re.sub(r"(recovery|lost) \S+(?=;)", r"\1 DURATION", line)
     pattern = re.sub(r"\d+", r"\\d+", re.escape(line)).replace("DURATION", r"\S+")
     return re.sub(r"(\\ )+", " +", pattern).replace("fault,", "faults?,")
 
 
-def test_the_first_job_runs_as_the_manual_shows(make_cluster):
-    folder = make_cluster().folder
-    page = (ROOT / "docs/first-job.md").read_text()
+def play(name, folder):
+    """Returns the lines that the page shows, and the real output."""
+    page = (ROOT / "docs" / name).read_text()
     lines = "".join(re.findall(r"```console\n(.*?)```", page, re.DOTALL)).splitlines()
     commands = [line[2:] for line in lines if line.startswith("$ ")]
     shown = [line for line in lines if not line.startswith("$ ")]
@@ -27,4 +27,15 @@ def test_the_first_job_runs_as_the_manual_shows(make_cluster):
     assert done.returncode == 0, done.stdout + done.stderr
     for line in shown:
         assert re.search(f"^{pattern_for(line)}$", done.stdout, re.MULTILINE), done.stdout
-    assert next(line for line in shown if "checksum" in line) in done.stdout
+    return shown, done.stdout
+
+
+def test_the_first_job_runs_as_the_manual_shows(make_cluster):
+    shown, output = play("first-job.md", make_cluster().folder)
+    assert next(line for line in shown if "checksum" in line) in output
+
+
+def test_the_ensembles_run_as_the_manual_shows(make_cluster):
+    shown, output = play("ensembles.md", make_cluster().folder)
+    assert re.search(r"^member\.02 +finished +2 +- +0 +150 ", output, re.MULTILINE), output
+    assert [line for line in shown if line.startswith("cycle 3")][0] in output

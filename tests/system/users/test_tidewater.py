@@ -55,7 +55,7 @@ def test_the_demo():
                  "the world goes on from checkpoint"]:
         assert text in demo.stdout
     has_library = (BIN / "tidewater-mpi").exists()
-    assert demo.stdout.count("The checksums are equal.") == 4 + has_library
+    assert demo.stdout.count("The checksums are equal.") == 5 + has_library
     assert ("survivors are the same processes" in demo.stdout) == has_library
 
 
