@@ -11,6 +11,7 @@ namespace pset::launch {
 
 class SpeedWatch {
  public:
+  // It keeps no reference to `world`, which the next world may overwrite.
   SpeedWatch(const Plan& plan, const World& world, const Crew& crew, Time now);
 
   // `held_up` says that pset itself keeps the ranks from running.
@@ -18,11 +19,13 @@ class SpeedWatch {
 
  private:
   [[nodiscard]] SpeedSampler::Subjects subjects(const SupervisorLink& daemon) const;
-  void start_sampling(const SupervisorLink& daemon);
 
   const Plan& plan_;
-  const World& world_;
   const Crew& crew_;
+  SetName world_;
+  std::vector<size_t> positions_;  // of its ranks, among those that the Crew has started
+  std::vector<Cpus> cpus_;         // of each
+  uint64_t role_;
   Duration tick_;
   Time sample_from_;  // a world that is over within a tick costs no thread
   SpeedJudge judge_;
