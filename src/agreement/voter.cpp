@@ -175,23 +175,19 @@ Voter::Answer Voter::answer_beat(Time now, const Beat& beat) {
   const Duration away = std::max(gap - 2 * settings_.beat_interval(), Duration());
   progress_.at += away;
   if (!awaits_admission_since_) backlog_ = beat.log.commit;
+  // A slow link is no fault of this daemon's. What it waits for, its admission too, is arriving or
+  // is queued behind what does.
+  const bool fetching = now < std::max(log_.expected_until(), link_busy_until_);
   // Its admission lies beyond the backlog. If it does not gain on that, it is stuck.
-  const bool due = awaits_admission_since_ && log_.commit() >= backlog_;
+  const bool due = awaits_admission_since_ && log_.commit() >= backlog_ && !fetching;
   awaits_admission_since_ = due ? *awaits_admission_since_ + away : now;
   const Index end = beat.log.last();
   const uint64_t lag = end.value - std::min(end, log_.matched()).value;
   const bool same_term = progress_.term == beat.log.term;
   const bool gained = same_term && (log_.matched() >= progress_.goal || lag < progress_.lag);
-  if (gained || !same_term) {
-    const bool losing = same_term && away == Duration() && lag >= progress_.lag;
-    progress_ = {beat.log.term, end, lag, now, log_.matched()};
-    progress_.losing = losing;
-  }
+  if (gained || !same_term) progress_ = {beat.log.term, end, lag, now};
   if (gained || lag == 0 || now < log_.expected_until()) presumed_stuck_ = false;
-  // A backlog is waited for while it arrives, since its entries may be far longer than new ones. If
-  // the last one left no less, the link may be slower than the log, and one message alone is.
-  const bool excused = !progress_.losing || log_.matched() == progress_.matched;
-  if (now < log_.expected_until() && excused) progress_.at = now;
+  if (fetching) progress_.at = now;
   progress_.first_beat = !same_term;
   progress_.stuck = presumed_stuck_ || is_long_ago(now, progress_.at);
   return log_.matched() >= beat.roster_index && !progress_.stuck ? Answer::kYes : Answer::kAbstain;

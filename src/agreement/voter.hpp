@@ -40,6 +40,8 @@ class Voter {
   [[nodiscard]] bool is_vouched_for(Time now) const;
   // As the coordinator, it could send no entries. It counts as stuck until it has received one.
   void presume_stuck() { presumed_stuck_ = true; }
+  // Part of a long message has come while this daemon lags, and its pulls wait behind that.
+  void note_busy_link(Time now) { link_busy_until_ = now + settings_.election_timeout; }
   // From now on it answers beats with Tally::stopping.
   void ask_to_stop() { stopping_ = true; }
   // For Tally::arp_waits.
@@ -64,10 +66,8 @@ class Voter {
     Index goal;  // the end of that log
     uint64_t lag = 0;
     Time at;
-    Index matched;  // at that time
     bool stuck = false;
     bool first_beat = false;  // the last beat was the first that it had in this term
-    bool losing = false;      // the lag did not shrink on the way to the last goal
   };
 
   [[nodiscard]] Answer answer_pre_vote(Time now, const Wave& wave, const PreVote& asked);
@@ -106,6 +106,7 @@ class Voter {
   Bitmap barred_;
   Index backlog_;  // what was committed by its first beat
   std::optional<Time> awaits_admission_since_;
+  Time link_busy_until_{};
   Time beat_at_{};
   NodeId deposed_;  // by a candidate that this daemon has agreed to
   Time deposed_until_{};

@@ -129,6 +129,8 @@ void Node::Machine::receive(Time now, Address from, const Message& message) {
 void Node::Machine::arriving(Time now, Address from, Topic topic) {
   lookout_.heard(now, from);
   catch_up_.arriving(now, from, topic);
+  if (topic.kind != Topic::Kind::kParcel && catch_up_.pulls_from(now) != Index())
+    voter_.note_busy_link(now);
 }
 
 void Node::Machine::overran(Duration length) {

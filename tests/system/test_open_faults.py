@@ -25,7 +25,6 @@ FAULTS = {
     "ANodeThatCannotHear": ("it looks like a node whose way in has a long queue", "stage.version"),
     "AShortOutageOfAVerySlow": ("observers' waves, pings and probes fill the link", "lag_left"),
     "AnOutageOfANearlyFull": ("the link has no room for the backlog", "lag_left"),
-    "ABacklogThatGrows": ("it is evicted before it has caught up", "Actual: { 1, 0, 3 }"),
     "ADeadProcessBeside": ("a daemon without a log can't name who is missing",
                            "Actual: { 1, 2, 3, 4, 5, 6 }"),
 }

@@ -299,14 +299,9 @@ def test_a_dead_process_goes_though_its_emptied_daemon_never_catches_up(make_clu
 
 AFTER_THE_SNAPSHOT = pytest.mark.xfail(
     reason="it goes 10 s after the first snapshot, which takes many seconds", match="assert 2 == 1")
-# This one is not strict, since the jam can't be forced. The dead process must still go every time.
-NOW_AND_THEN = pytest.mark.xfail(
-    reason="in a few runs of 100 the link jams for a process timeout, and the live one is evicted",
-    match="assert 0 == 1", strict=False)
 
 
-@pytest.mark.parametrize("limit", [pytest.param(10, marks=AFTER_THE_SNAPSHOT),
-                                   pytest.param(120, marks=NOW_AND_THEN)])
+@pytest.mark.parametrize("limit", [pytest.param(10, marks=AFTER_THE_SNAPSHOT), 120])
 def test_a_dead_process_beside_a_live_one_goes_though_its_daemon_lags(make_cluster, request, limit):
     if not ran_in_own_network(request, OWN_QUEUE):
         check_dead_process_goes(make_cluster, survivors=1, limit=limit)

@@ -269,7 +269,7 @@ TEST(SlowLinks, ADaemonKeepsItsProcessWhileABacklogOfLongEntriesComes) {
   fetch_a_backlog_of_long_entries(false);
 }
 
-TEST(OpenFaults, DISABLED_ABacklogThatGrowsCostsNoProcess) {
+TEST(SlowLinks, ABacklogThatGrowsCostsNoProcess) {
   fetch_a_backlog_of_long_entries(true);
 }
 
