@@ -46,6 +46,7 @@ void InPlace::serve(Time now) {
   ask_for_block();
   proxies_.remove_if([this](Proxy& proxy) { return serve(proxy); });
   read_log();
+  look_for_spare(now);
   look_for_dead_end(now);
   if (plan_.watch.progress_limit != Duration()) look_for_latecomers(now);
   plan_.board->is_held = supervision_.notice().held;
@@ -72,6 +73,14 @@ void InPlace::look_for_latecomers(Time now) {
   if (const std::optional<uint32_t> position =
           latecomers_.pass(elapsed, awaited, *plan_.marks, *plan_.board))
     events_.emplace_back(RankFailed{Ending::Kind::kStuck, *position, Ending::kHungStatus});
+}
+
+void InPlace::look_for_spare(Time now) {
+  if (!machine_.awaits_spare() || now < look_for_spare_at_) return;
+  look_for_spare_at_ = now + kTickInterval;
+  if (const Result<admin::Status> status =
+          admin::call(plan_.dir, admin::GetStatus{}, kTickInterval))
+    machine_.await_spare(now, plan_.frozen_limit, status->spares > 0);
 }
 
 void InPlace::look_for_dead_end(Time now) {

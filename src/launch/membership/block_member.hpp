@@ -42,6 +42,7 @@ class InPlace : public Membership {
 
   void read_log();
   void ask_for_block();
+  void look_for_spare(Time now);
   void look_for_dead_end(Time now);
   void look_for_latecomers(Time now);
   void leave_for(uint32_t number);
@@ -62,6 +63,7 @@ class InPlace : public Membership {
   BlockLease lease_;
   DeadEnds dead_ends_;
   Time next_look_;  // for one
+  Time look_for_spare_at_;
   Latecomers latecomers_;
   ProgressFile progress_file_{plan_.watch.progress_file};
   Time counted_;  // for the latecomers

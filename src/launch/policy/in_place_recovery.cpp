@@ -114,6 +114,7 @@ void InPlaceMachine::note_stuck(RankFailed stuck) {
 
 void InPlaceMachine::begin(Time now, const Block& block) {
   node_ = block.node;
+  if (failed_start_) return void(failed_start_->given_up_at = now);
   started_ = now;
   finished_ = ousted_ = false;
   evicted_after_.reset();
@@ -178,7 +179,7 @@ void InPlaceMachine::take(Event event) {
                    ended.by_program = has_attached();
                    effects_.emplace_back(std::move(ended));
                  },
-                 [&](RanksGone gone) { gone_ = gone; },
+                 [&](RanksGone gone) { gone_ = gone, lacked_file_ = gone.lacked_file; },
                  [&](const Unfit& unfit) { leaving_ = true, pass_on(unfit); },
                  [&](Signalled signalled) {
                    leaving_ |= !is_warning(signalled.signal) && signalled.signal != SIGTSTP;
@@ -316,6 +317,10 @@ void InPlaceMachine::replace(const Ending& ending, Duration lifetime) {
   const bool is_final = !ending.is_crash() && rank.id == ProcessId();
   if (is_idle && (is_final || idle_crashes_.note(ending, lifetime))) {
     effects_.emplace_back(Unfit{failure.describe(), failure.end().status});
+  } else if (is_final && ending.lacks_program() && lacked_file_) {
+    // A script's step gets no such chance, since a spare's run of the script may have skipped it.
+    failed_start_ = {failure};
+    effects_.emplace_back(AskForBlock{});
   } else if (is_final) {
     speaks_ = true;
     effects_.emplace_back(EndJob{failure.end()});
@@ -323,6 +328,21 @@ void InPlaceMachine::replace(const Ending& ending, Duration lifetime) {
     effects_.emplace_back(Say{"replacing this node's ranks, since " + failure.describe()});
     effects_.emplace_back(AskForBlock{is_idle ? "" : encode(failure)});
   }
+}
+
+// A spare has attached, so the program runs elsewhere. Without one it may be missing everywhere.
+void InPlaceMachine::await_spare(Time now, Duration limit, bool has_spares) {
+  if (!failed_start_ || now < failed_start_->given_up_at) return;
+  const BlockFailure& failure = failed_start_->failure;
+  if (has_spares || is_set_whole_) {
+    effects_.emplace_back(Unfit{failure.describe(), failure.end().status});
+  } else if (now >= failed_start_->given_up_at + limit) {
+    speaks_ = true;
+    effects_.emplace_back(EndJob{failure.end()});
+  } else {
+    return;
+  }
+  failed_start_.reset();
 }
 
 void InPlaceMachine::count(NodeId node, const BlockFailure& failure) {

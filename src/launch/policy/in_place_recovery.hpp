@@ -72,6 +72,11 @@ class InPlaceMachine {
   // outlives the others is then the business of Leavers.
   [[nodiscard]] std::map<size_t, std::string> spare_leavers();
 
+  // The node has given up its first ranks, since it lacks the program. It stays for `limit`, or
+  // until the job has a spare for them. Call await_spare() regularly meanwhile.
+  [[nodiscard]] bool awaits_spare() const { return failed_start_ && !job_over_; }
+  void await_spare(Time now, Duration limit, bool has_spares);
+
   // Ranks that have lost their places have had their last moment, and must go.
   void note_lease_over();
 
@@ -104,6 +109,12 @@ class InPlaceMachine {
     bool is_spared = false;
   };
 
+  // The node's first ranks lack the program's file or a library, and are given up to spares.
+  struct FailedStart {
+    BlockFailure failure;
+    Time given_up_at = kNever;  // by the log
+  };
+
   void begin(Time now, const Block& block);
   void learn(Time now, const WorldNote& note);
   void note_stuck(RankFailed stuck);
@@ -127,6 +138,8 @@ class InPlaceMachine {
   bool finished_ = false;    // a rank has exited after it had left, or with 0 before it attached
   bool was_needed_ = false;  // for the job to begin: a block has had ranks of the layout
   bool is_set_whole_ = false;
+  bool lacked_file_ = false;  // as the last RanksGone has said
+  std::optional<FailedStart> failed_start_;
   bool job_over_ = false;
   bool leaving_ = false;
   bool ousted_ = false;

@@ -332,21 +332,43 @@ def test_a_suspect_that_comes_back_without_the_program_ends_no_job(make_cluster)
     assert nodes.status_of(3) == 0
 
 
-@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
-@pytest.mark.xfail(reason="the first world is never tried again", match="assert 127 is None")
-def test_a_node_that_cannot_start_its_first_ranks_of_the_mpi_library_costs_no_job(make_cluster):
-    nodes = Nodes(make_cluster(), 3).begin()
-    nodes.launch(1, "--wrapped", BIN / "mpi-hangs", "sh", "-c",
-                 "until [ -e go ]; do sleep 0.05; done; ./missing")
-    for node in 2, 3:
+def fail_first_start_in_place(nodes, step, sound):
+    """Node 1 loses its copy of the program, and then takes the step. Only `sound` nodes start."""
+    shutil.copy(BIN / "mpi-hangs", nodes.folder / "copy")
+    nodes.launch(1, "--wrapped", "./copy", "sh", "-c",
+                 f"echo began; until [ -e go ]; do sleep 0.05; done; {step}")
+    nodes.await_words("began")
+    for node in sound:
         nodes.launch(node, BIN / "mpi-hangs", ".")
-    nodes.expect(lambda: all(nodes.job.status(node)["processes"] for node in (2, 3)))
+    nodes.expect(lambda: nodes.job.status(1)["processes"] == len(sound))
+
+
+@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+@pytest.mark.parametrize("spare", ["early", "late"])
+def test_a_node_that_cannot_start_its_first_ranks_of_the_mpi_library_costs_no_job(
+        make_cluster, spare):
+    nodes = Nodes(make_cluster(), 3).begin("--process-timeout", "60s")
+    fail_first_start_in_place(nodes, "rm copy; ./copy .", [2, 3] if spare == "early" else [2])
     (nodes.folder / "go").touch()
-    nodes.expect(lambda: nodes.output().count("not found") > 1 or nodes.launchers[2].poll())
+    if spare == "late":
+        nodes.await_words("not found")
+        nodes.launch(3, BIN / "mpi-hangs", ".")
+    assert nodes.status_of(1) == 127
+    nodes.expect(lambda: whole_worlds(nodes) or nodes.launchers[2].poll())
     assert nodes.launchers[2].poll() is None
-    nodes.expect(lambda: whole_worlds(nodes))
     nodes.pset("end")
     assert nodes.status_of(2) == 0
+
+
+@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+@pytest.mark.parametrize("step, sound", [("rm copy; ./copy .", [2]), ("./mistyped", [2, 3])],
+                         ids=["no-spare", "mistyped"])
+def test_a_first_start_of_the_mpi_library_that_no_spare_can_mend_ends_the_job(
+        make_cluster, step, sound):
+    nodes = Nodes(make_cluster(), 3).begin()
+    fail_first_start_in_place(nodes, step, sound)
+    (nodes.folder / "go").touch()
+    assert nodes.status_of(2) == 127
 
 
 @pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
