@@ -73,13 +73,16 @@ MpiProgress WireUp::progress(size_t position, bool afresh) {
   return progress_[position];
 }
 
-void WireUp::note_exit(size_t position, bool has_finished) {
+void WireUp::note_exit(size_t position, Kind how) {
   release_aborts_for(world_.local[position].rank);
   if (world_.in_place) {
     helper_->connection().write(Connection::frame(ToPmix(RankGone{world_.local[position].rank})));
   }
+  // This node can enter no more of MPI's fences, and the others may wait in MPI_Finalize.
+  if (how == Kind::kUnfinalized && !std::exchange(has_deserter_, true))
+    enter_fence(Speaker::kDeserter, {});
   const MpiProgress& own = progress_[position];
-  if (!has_finished || (world_.in_place && own.stage != Stage::kUnknown) ||
+  if (how != Kind::kFinished || (world_.in_place && own.stage != Stage::kUnknown) ||
       !finished_.insert(position).second) {
     return;
   }
@@ -245,6 +248,13 @@ WireUp::Wait WireUp::wait_for_peers() const {
   return has_passed_fence_ ? Wait::kLaterFence : Wait::kFirstFence;
 }
 
+// A PMIx server enters the fence without a client that has gone.
+bool WireUp::is_deserted() const {
+  const bool has_pmix_part =
+      !parts_.empty() && parts_.back().starts_with(static_cast<char>(Speaker::kPmix));
+  return met_deserter_ || (has_deserter_ && (pmi_.waits_in_vain(1) || has_pmix_part));
+}
+
 // Only MPI's parts are held. Word of a rank without MPI would be lost with the node's last rank.
 bool WireUp::is_next_held() const { return held_ && is_next_of_mpi(); }
 
@@ -263,7 +273,11 @@ void WireUp::finish_fence(const fence::Gathered& gathered) {
   const auto speaker = static_cast<Speaker>(parts_.front()[0]);
   parts_.pop_front();
   doubts_.clear();
-  if (speaker == Speaker::kNone) return;
+  if (speaker == Speaker::kNone || speaker == Speaker::kDeserter) return;
+  const auto is_deserters = [](const fence::Part& part) {
+    return part.bytes.starts_with(static_cast<char>(Speaker::kDeserter));
+  };
+  if (std::ranges::any_of(gathered.parts(), is_deserters)) return void(met_deserter_ = true);
   std::vector<std::string_view> own;
   for (const fence::Part& part : gathered.parts()) {
     if (part.bytes.starts_with(static_cast<char>(Speaker::kKeep)))

@@ -51,7 +51,8 @@ class WireUp {
   void watch(Poller& poller);
   // If `afresh`, it first takes in what the rank has said.
   [[nodiscard]] MpiProgress progress(size_t position, bool afresh);
-  void note_exit(size_t position, bool has_finished);
+  // `how` is the kind of the rank's verdict.
+  void note_exit(size_t position, Ending::Kind how);
   // Reports the aborts that it has held back for long enough, or `all` of them.
   void release_aborts(Time now, bool all);
   [[nodiscard]] Time next_release() const;
@@ -60,13 +61,15 @@ class WireUp {
   [[nodiscard]] std::unique_ptr<Helper> take_helper() { return std::move(helper_); }
   [[nodiscard]] Stage stage(size_t position) const { return progress_[position].stage; }
   [[nodiscard]] Wait wait_for_peers() const;
+  // Ranks of this node wait in a fence for one that has exited without MPI_Finalize.
+  [[nodiscard]] bool is_deserted() const;
   [[nodiscard]] bool speaks_pmi() const { return speaker_ == Speaker::kPmi; }
   // Null if there is none.
   [[nodiscard]] const Helper* helper() const { return helper_.get(); }
 
  private:
   // The first byte of a node's part of a fence.
-  enum class Speaker : char { kNone = 'N', kPmi = '1', kPmix = 'X', kKeep = 'K' };
+  enum class Speaker : char { kNone = 'N', kPmi = '1', kPmix = 'X', kKeep = 'K', kDeserter = 'D' };
   struct Abort {
     Ending::Kind kind = Ending::Kind::kAborted;
     uint32_t rank = 0;
@@ -114,9 +117,11 @@ class WireUp {
   std::map<uint32_t, Doubt> doubts_;  // by rank
   Speaker speaker_ = Speaker::kNone;
   bool held_ = false;
-  bool has_passed_fence_ = false;          // one of MPI's
-  std::optional<size_t> first_out_;        // of those, the one that ran the fewest MPI programs
-  std::deque<std::string> parts_;          // for our open fences; the first is given, or held
+  bool has_deserter_ = false;        // a rank of this node has exited without MPI_Finalize
+  bool met_deserter_ = false;        // another node's has, and has failed a fence of our ranks
+  bool has_passed_fence_ = false;    // one of MPI's
+  std::optional<size_t> first_out_;  // of those, the one that ran the fewest MPI programs
+  std::deque<std::string> parts_;    // for our open fences; the first is given, or held
   std::vector<fence::Gathered> gathered_;  // which pmi_ points into
 };
 

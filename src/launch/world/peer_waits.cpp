@@ -28,7 +28,9 @@ bool PeerWaits::serve(Time now) {
   if (size_t{2} * logged.in_init.count() >= nodes) crew_.note_awaited();
 
   const bool waits = wait != WireUp::Wait::kNone;
-  const bool is_deserted = waits && notice.unreported && *notice.unreported < nodes;
+  // Before the job's end, a rank that skips MPI_Finalize fails its world anyway.
+  const bool is_deserted = (waits && notice.unreported && *notice.unreported < nodes) ||
+                           (notice.ended && crew_.is_deserted());
   deserted_for_ = is_deserted ? deserted_for_ + elapsed : Duration();
   return deserted_for_ >= kTimeForResult || (waits && logged.lacks_nodes);
 }

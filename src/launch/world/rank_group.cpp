@@ -243,7 +243,7 @@ void Crew::report(const Ranks::Ended& ended, Time now) {
   using enum Ending::Kind;
   const Verdict& verdict = ended.verdict;
   const Duration ago = now - verdict.time;
-  present_->wire_up.note_exit(ended.position, verdict.kind == kFinished);
+  present_->wire_up.note_exit(ended.position, verdict.kind);
   if (Ending{verdict.kind, rank, verdict.status}.lacks_program()) present_->has_failed_start = true;
   if (verdict.kind == kFinished || verdict.kind == kExited || verdict.kind == kSignalled) {
     events_.emplace_back(RankExited{rank, verdict.status, present_->wire_up.stage(ended.position),

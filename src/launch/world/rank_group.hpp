@@ -57,6 +57,7 @@ class Crew {
   [[nodiscard]] WireUp::Wait wait_for_peers() const {
     return present_ ? present_->wire_up.wait_for_peers() : WireUp::Wait::kNone;
   }
+  [[nodiscard]] bool is_deserted() const { return present_ && present_->wire_up.is_deserted(); }
   // Most other nodes have waited in MPI_Init for --init-limit. From now on any process that hangs
   // on a file counts as a delay of the start, if its rank has yet to call MPI_Init.
   void note_awaited();

@@ -387,11 +387,12 @@ def test_the_status_shows_no_checkpoint_that_was_given_up(make_cluster):
     nodes.expect(lambda: "checkpoint 3" in " ".join(nodes.pset("status").split()))
 
 
-def launch_ranks_that_end_the_job(cluster, last_step_of_rank_1: str) -> Nodes:
-    nodes = Nodes(cluster, 2).begin()
-    subprocess.run(["mpicc.mpich", "-xc", "-", "-o", nodes.folder / "model", "-I", ROOT / "include",
+def launch_ranks_that_end_the_job(cluster, last_step_of_rank_1: str, compiler: str = "mpicc.mpich",
+                                  slots: int = 1, last_step: str = "MPI_Finalize()") -> Nodes:
+    nodes = Nodes(cluster, 2 // slots).begin()
+    subprocess.run([compiler, "-xc", "-", "-o", nodes.folder / "model", "-I", ROOT / "include",
                     "-L", BIN.parent / "lib", f"-Wl,-rpath,{BIN.parent}/lib", "-lpset",
-                    f"-DLAST_STEP={last_step_of_rank_1}"],
+                    f"-DLAST_STEP={last_step_of_rank_1}", f"-DOTHERS_STEP={last_step}"],
                    check=True, text=True, input="""#include <mpi.h>
         #include <pset.h>
         #include <signal.h>
@@ -411,9 +412,9 @@ def launch_ranks_that_end_the_job(cluster, last_step_of_rank_1: str) -> Nodes:
           puts("ended");
           fflush(stdout);
           if (rank == 1) sleep(1), LAST_STEP;
-          return MPI_Finalize();
+          return OTHERS_STEP;
         }""")
-    nodes.launch_all("--grace=1s", "./model")
+    nodes.launch_all("--grace=1s", "./model", slots=slots)
     nodes.await_words("ended", 2)
     return nodes
 
@@ -423,10 +424,21 @@ def test_a_death_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
     assert nodes.status_of(1) == 128 + signal.SIGKILL
 
 
-@pytest.mark.xfail(reason="after the end, an exit with 0 is no failure",
-                   raises=subprocess.TimeoutExpired)
-def test_an_early_exit_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster):
-    launch_ranks_that_end_the_job(make_cluster(), "exit(0)").launchers[1].wait(10)
+@pytest.mark.parametrize("slots", [1, 2], ids=["apart", "together"])
+@pytest.mark.parametrize("compiler", ["mpicc.mpich", "mpicc.openmpi"])
+def test_an_early_exit_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster, compiler, slots):
+    nodes = launch_ranks_that_end_the_job(make_cluster(), "exit(0)", compiler, slots)
+    if (compiler, slots) == ("mpicc.openmpi", 2):  # the only PMIx server ends the fence by itself
+        assert nodes.status_of(1) == 0
+        return
+    assert nodes.status_of(1) == 1
+    assert "wait in MPI for ranks that are gone" in nodes.output()
+
+
+def test_a_slow_writer_outlasts_an_early_exit_if_neither_calls_mpi_finalize(make_cluster):
+    nodes = launch_ranks_that_end_the_job(make_cluster(), "exit(0)",
+                                          last_step='sleep(6) + (puts("written") < 0)')
+    assert nodes.status_of(1) == 0 and "written" in nodes.output()
 
 
 def test_a_rank_has_its_files_until_it_dies_with_its_launcher(make_cluster, tmp_path, preload):
