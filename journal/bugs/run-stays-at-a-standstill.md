@@ -1,7 +1,8 @@
-# pset run stays while all members sleep until a repair (open)
+# pset run stayed while all members slept until a repair
 
-- **Found by** a model's review.
-- **Shows as** a hang after a task's exit, with no spare.
-- **Cause.** Only a stuck meeting is an obstacle.
-- **A failed attempt.** A standstill counted too, as for `pset wait --stall`. A model tester then lost a working job with no fault: its rank had a thread in `pset_wait`, and a child that computed. That is worse, so it was undone.
-- **Test.** `test_pset_run_ends_a_job_whose_members_all_sleep_until_a_repair`, expected to fail.
+- **Showed as** a hang after a task's exit, with no spare.
+- **Cause.** Only a stuck meeting was an obstacle.
+- **A failed attempt.** Any standstill counted too, as for `pset wait --stall`. A model tester then lost a working job with no fault: its rank had a thread in `pset_wait`, and a child that computed.
+- **Fix.** `pset run` is the tasks' parent, so it can look. A standstill counts if every member is one of its own programs, with one thread, no child, and nothing else in its session but its wrappers. Nothing can then be at work.
+- **Left.** A sleeper with further threads, such as those of a numerical library, may be working for all that anybody can see. `pset wait --stall` ends such a job.
+- **Tests.** `test_pset_run_ends_a_job_whose_members_all_sleep_until_a_repair`, and its control `test_pset_run_lets_work_go_on_beside_a_sleeper`.

@@ -1,7 +1,8 @@
-# Open: a time limit's second SIGTERM kills `pset end --status 75`
+# A time limit's second SIGTERM cost the requeue
 
-- **Found by** a model tester, in a changed test.
 - **Showed as** no requeue in 3 of 10 jobs with `trap 'exec pset end --status 75' TERM`. It was hidden while [every job was requeued at its limit](slurm-sigterm-passes-for-a-shutdown.md).
-- **Cause.** Slurm sends SIGTERM twice, and `exec` has reset the shell's handler.
-- **No fix was tried.** `pset end` could block the signal, but not between `exec` and its own first line. A command that dies there has told nobody of the 75, so the job looks like one that its limit killed.
-- **Test.** `test_the_time_limits_second_sigterm_costs_no_requeue`, expected to fail.
+- **Cause.** Slurm sends SIGTERM twice, and `exec` has reset the shell's handler. No command can block the signal before its own first line.
+- **Fix.** A handler needs no command: it exits with 75. Launched ranks could do so already. Under `pset task` it worked only if that was the job's first failure, so a task without a handler, or a crash hours before, cost the requeue.
+  Now the log says that the task had been signalled, and such a 75 outranks all other exits.
+- **Left.** A handler that runs `pset end` can still be killed. The manual no longer advises one.
+- **Tests.** `test_a_tasks_75_at_a_signal_outranks_an_earlier_death`. Under Slurm, `test_the_time_limits_second_sigterm_costs_no_requeue` now has the handler that exits.

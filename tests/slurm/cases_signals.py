@@ -1,7 +1,6 @@
 """Slurm's warnings, pauses and requests to stop."""
 
 import os
-import shutil
 import signal
 import sys
 import time
@@ -129,21 +128,16 @@ def test_a_job_that_ends_with_75_at_its_time_limit_is_requeued(default_kill_wait
     assert job.restarts() == 1 and job.exit_status() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it kills pset end")
 def test_the_time_limits_second_sigterm_costs_no_requeue(default_kill_wait, submit):
-    """Slurm's own hits the command's start only now and then, so the test sends one just then."""
-    (hit := Path("/run/slurm/second-sigterm/pset")).parent.mkdir(exist_ok=True)
-    hit.write_text('#!/bin/sh\n[ "$*" != "end --status 75" ] || kill $$\n'
-                   f'exec {shutil.which("pset")} "$@"\n')
-    hit.chmod(0o755)
+    """Slurm's own hits the handler only now and then, so the handler sends itself one. The other
+    tasks have no handler, and die first."""
     program = """[ "$SLURM_RESTART_COUNT" ] && exec pset end
-                 trap 'exec pset end --status 75' TERM; echo ready; while :; do sleep 0.1; done"""
-    job = submit("-N 1 --time 1", "job.sbatch", "one.toml", "sh", "-c", program, tasks=1,
-                 PATH=f"{hit.parent}:{os.environ['PATH']}")
+                 [ $SLURM_PROCID != 0 ] ||
+                     trap '[ "$hit" ] || { hit=yes; sleep 1; kill $$; }; exit 75' TERM
+                 echo ready; while :; do sleep 0.1; done"""
+    job = submit("-N 3 --time 1", "job.sbatch", "three.toml", "sh", "-c", program, tasks=1)
     eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 180)
     assert "ready" in job.output() and "DUE TO TIME LIMIT" in job.output()
-    if not job.restarts():
-        pytest.fail("it was not requeued")
     assert job.restarts() == 1 and job.exit_status() == 0
 
 

@@ -98,12 +98,30 @@ def test_a_worker_that_waits_for_a_finished_rank_is_a_stall(job, call):
     assert job.start("wait", "--stall", "1s", "--timeout", "20s").wait(PATIENCE_S) == 75
 
 
-@pytest.mark.xfail(reason="a sleeper looks like a listener beside work", match="TimeoutExpired")
-def test_pset_run_ends_a_job_whose_members_all_sleep_until_a_repair(job):
+LOSES_A_RANK = "me = pset.attach(); me.rebuild('world')\nif me.id == 1: sys.exit(0)\n"
+
+
+@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@" || exit', "sh"]], ids=["bare", "wrapped"])
+def test_pset_run_ends_a_job_whose_members_all_sleep_until_a_repair(job, wrapper):
+    run = job.run(TWO, "--patience=1s", "--", *wrapper,
+                  *python(LOSES_A_RANK + "while True: me.wait()"))
+    assert run.wait(PATIENCE_S) == 1
+
+
+AWAIT_GO = "until [ -e go ]; do sleep 0.1; done"
+
+
+@pytest.mark.parametrize("work", [
+    "import threading; threading.Thread(target=lambda: (until('go'), os._exit(0))).start()",
+    f"import subprocess; subprocess.Popen('{AWAIT_GO}; kill -USR2 $PPID', shell=True)",
+    f"os.system('({AWAIT_GO}; kill -USR2 %d) &' % os.getpid())"], ids=["thread", "child", "orphan"])
+def test_pset_run_lets_work_go_on_beside_a_sleeper(job, work):
     run = job.run(TWO, "--patience=1s", "--", *python(
-        "me = pset.attach(); me.rebuild('world')\nif me.id == 1: sys.exit(0)\n"
-        "while True: me.wait()"))
-    assert run.wait(15) == 1
+        f"{LOSES_A_RANK}import os, signal\n{work}\nmark('works')\nwhile True: me.wait()"))
+    job.until("works")
+    stays(run, 8)
+    job.mark("go")
+    run.wait(PATIENCE_S)
 
 
 @pytest.mark.parametrize("work", [
@@ -228,6 +246,22 @@ def test_a_task_that_was_told_to_stop_has_finished_only_if_it_leaves(job, then, 
     job.until("up")
     task.terminate()
     assert task.wait(PATIENCE_S) == 0
+    assert job.status_by_exits() == status
+
+
+@pytest.mark.parametrize("told, status", [(True, 75), (False, 128 + signal.SIGTERM)])
+def test_a_tasks_75_at_a_signal_outranks_an_earlier_death(job, told, status):
+    job.up(TWO)
+    meet = "me = pset.attach(); me.rebuild('world'); "
+    plain = job.task("PSET_RANK=0", meet + "mark('plain'); until('never')")
+    saver = job.task("PSET_RANK=1", "signal.signal(signal.SIGTERM, lambda *_: mark('stop'))\n"
+                     + meet + "mark('saver'); until('stop'); os._exit(75)")
+    job.until("plain")
+    job.until("saver")
+    plain.terminate()
+    assert plain.wait(PATIENCE_S) == 128 + signal.SIGTERM
+    saver.terminate() if told else job.mark("stop")
+    assert saver.wait(PATIENCE_S) == 75
     assert job.status_by_exits() == status
 
 

@@ -52,7 +52,7 @@ bool has_vacancy(const Daemon& daemon, const SetName& set) {
 
 // Why the job can't go on as it is, or nothing if it can. It may yet mend. A meeting that waits for
 // a live member is no obstacle: that member may be computing.
-std::string obstacle(const Result<Daemon>& daemon, bool starting) {
+std::string obstacle(const Result<Daemon>& daemon, bool starting, const Tasks& tasks) {
   if (!daemon) return "no daemon answered";
   const admin::Status& status = daemon->status;
   if (!status.in_touch) return "there was no quorum";
@@ -66,6 +66,9 @@ std::string obstacle(const Result<Daemon>& daemon, bool starting) {
       return fmt::format("{} had a vacant rank and no spare for it", to_text(stuck.set));
     }
   }
+  // To the daemons, a thread that listens beside other work looks like a member that only sleeps.
+  if (status.standstill && tasks.have_only_lone_threads(status.live - status.spares))
+    return "all members waited for a vacant rank, with no spare for it";
   return "";
 }
 
@@ -225,7 +228,7 @@ class Supervisor {
     const bool are_gone = running_.empty() && !ending_;
     if (std::optional<End> end = are_gone ? end_by_exits(kAllHaveExited) : std::nullopt) return end;
     const bool starting = current_time() - launched_ < init_.layout.startup_limit;
-    const std::string why = tasks_.is_writing() ? "" : obstacle(daemon, starting);
+    const std::string why = tasks_.is_writing() ? "" : obstacle(daemon, starting, tasks_);
     if (note_obstacle(why) > options_.patience) {
       const ExitVerdict exits = ending_ ? ExitVerdict{.status = kResultsLost} : verdict();
       if (exits.status == 0) return exits.end(kOnlySparesAreLeft);

@@ -11,7 +11,8 @@ namespace pset::cli {
 namespace {
 
 int status_of(const RankExit& exit) {
-  return exit.stopped_by != 0 ? launch::status_for(exit.stopped_by) : exit.status;
+  return exit.status == 0 && exit.stopped_by != 0 ? launch::status_for(exit.stopped_by)
+                                                  : exit.status;
 }
 
 }  // namespace
@@ -236,6 +237,11 @@ bool Places::can_go_on(const std::vector<StuckMeeting>& stuck, const Bitmap& nod
 }
 
 std::optional<int> Places::first_failure() const {
+  // A task that answers a time limit with 75 asks for a requeue, whatever has become of the others.
+  const auto asks_for_requeue = [](const RankExit& exit) {
+    return exit.status == EX_TEMPFAIL && exit.stopped_by != 0;
+  };
+  if (std::ranges::any_of(exits_, asks_for_requeue)) return EX_TEMPFAIL;
   auto first = std::ranges::find_if(exits_, [](const RankExit& exit) { return exit.status != 0; });
   // A crash tells more than an orderly stop.
   if (first == exits_.end())

@@ -49,6 +49,15 @@ std::vector<pid_t> living_programs(const Rank& rank) {
 
 bool ignores_hangups(pid_t pid) { return (launch::state_of(pid).ignored >> (SIGHUP - 1) & 1) != 0; }
 
+// libpset names its own threads "pset".
+bool has_one_thread(pid_t pid) {
+  const launch::Processes threads = launch::threads_of(pid);
+  return threads.is_whole && std::ranges::count_if(threads, [&](pid_t thread) {
+                               return launch::contents_of(fmt::format("/proc/{}/task/{}/comm", pid,
+                                                                      thread)) != "pset\n";
+                             }) == 1;
+}
+
 bool is_our_child(pid_t pid) {
   siginfo_t info{};
   return waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) == 0;
@@ -352,6 +361,25 @@ bool Tasks::is_writing() const {
            (rank.standing == Standing::kLeft || rank.standing == Standing::kDetached ||
             task.phase == Phase::kLingering || task.link.notice().ended);
   });
+}
+
+bool Tasks::have_only_lone_threads(uint32_t members) const {
+  std::set<pid_t> sessions;
+  std::set<pid_t> sleepers;  // the programs, and the wrappers that wait for them
+  for (const Task& task : tasks_) {
+    const Rank& rank = task.rank();
+    if (task.phase == Phase::kOver || rank.standing == Standing::kSpare) continue;
+    const std::vector<pid_t> programs = living_programs(rank);
+    if (rank.standing != Standing::kMember || programs.size() != 1 || members-- == 0) return false;
+    if (!has_one_thread(programs[0]) || !launch::children_of(programs[0]).is_none()) return false;
+    sessions.insert(rank.session);
+    for (pid_t pid = programs[0]; pid > 0 && pid != getpid(); pid = launch::state_of(pid).parent)
+      sleepers.insert(pid);
+  }
+  const launch::Processes all = launch::all_processes();
+  return members == 0 && all.is_whole && std::ranges::none_of(all, [&](pid_t pid) {
+           return sessions.contains(getsid(pid)) && !sleepers.contains(pid);
+         });
 }
 
 void Tasks::await_log(Duration patience) {

@@ -54,6 +54,9 @@ class Tasks {
   // Some task has given up its place, or outlived a provisional end, and may be writing its
   // results.
   [[nodiscard]] bool is_writing() const;
+  // Whether the job's `members` are all programs of these tasks, and the tasks have nothing else
+  // that could be at work: no second thread, and no process but the programs' wrappers.
+  [[nodiscard]] bool have_only_lone_threads(uint32_t members) const;
   // One that would fail the job, whether or not the log has it.
   [[nodiscard]] std::optional<End> loss() const;
   // As some task's daemon has said.

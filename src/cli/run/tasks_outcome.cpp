@@ -110,7 +110,8 @@ RankExit Tasks::exit_of(const Task& task) const {
       append(exit.processes, program.process.value);
   }
   exit.names_all = task.knows_programs;
-  if (exit.status == 0 && rank.standing != Standing::kLeft && !task.link.notice().ended)
+  const bool may_answer_signal = exit.status == 0 || exit.status == EX_TEMPFAIL;
+  if (may_answer_signal && rank.standing != Standing::kLeft && !task.link.notice().ended)
     exit.stopped_by = task.stopped_by;
   return exit;
 }
