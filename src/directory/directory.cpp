@@ -72,6 +72,7 @@ Result<> Directory::apply_layout(Index index, Duration time, const Layout& layou
   if (Result<> checked = check_layout(layout); !checked) return checked;
   layout_ = layout;
   layout_.worlds = std::vector<WorldTerms>();
+  layout_.finished = std::vector<FinishedWorld>();
   worlds_.declare(index, time, layout);
   layout_ranks_ = named_ranks(layout);
   layout_sets_made_ = 0;

@@ -104,12 +104,6 @@ class Directory {
   [[nodiscard]] const WorldTable& world_table() const { return worlds_; }
   // The world of a job that declares none. In any other job it is an empty record.
   [[nodiscard]] const WorldRecord& only_world() const { return worlds_.only(); }
-  [[nodiscard]] const WorldState& world() const { return only_world().state; }
-  [[nodiscard]] const auto& checkpoint() const { return only_world().checkpoint; }
-  [[nodiscard]] const auto& on_disk() const { return only_world().on_disk; }
-  [[nodiscard]] const auto& input() const { return only_world().input; }
-  [[nodiscard]] const auto& in_memory() const { return only_world().in_memory; }
-  [[nodiscard]] const FlushState& flush() const { return only_world().flush; }
   // Call it after decoding a snapshot, which may have its one world in the fields of log format 7.
   void upgrade();
 

@@ -209,7 +209,7 @@ Repair::Verdict Repair::run(SparePicker& spares, Duration wall_time) && {
   if (directory_.declares_worlds()) put_off_worlds_beyond(spares, wall_time);
   std::vector<Group> groups = group_places(wall_time);
   // The places outside of worlds must not take the spares that have been counted for those.
-  std::ranges::stable_partition(groups, [&](const Group& group) {
+  std::stable_partition(groups.begin(), groups.end(), [&](const Group& group) {
     return directory_.world_of(group.formers.front()) != nullptr;
   });
   fill(groups, spares);

@@ -89,7 +89,7 @@ std::vector<WorldEnd> Worlds::advance(Duration time, const Change& change,
     if (world != last_.end() && !world->second.superseded) world->second.superseded = time;
   }
   std::vector<WorldEnd> ends;
-  if (const WorldState& state = directory.world(); state.in_place) {
+  if (const WorldState& state = directory.only_world().state; state.in_place) {
     last_.try_emplace(state.set.name);
     // Its other faults are told as its processes' departures.
     if (!state.hung || !change.note || !std::holds_alternative<RestartAsked>(change.note->what))

@@ -84,7 +84,9 @@ class Storm {
         job_.ask(Drain{.node = NodeId(node), .drained = false});
         return;
       default:
-        if (!running_.empty()) act_on(std::next(running_.begin(), below(running_.size()))->first);
+        if (running_.empty()) return;
+        const std::string name = std::next(running_.begin(), below(running_.size()))->first;
+        act_on(name);
     }
   }
 
@@ -120,7 +122,7 @@ class Storm {
     }
   }
 
-  void end(std::string name, int status) {
+  void end(const std::string& name, int status) {
     EXPECT_THAT(job_.finish(name, status), IsOk());
     if (status_ == 0) status_ = status;
     running_.erase(name);
