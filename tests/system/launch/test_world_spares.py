@@ -1,0 +1,76 @@
+"""How the worlds of one job share its spares, and what one world's failure does to the others."""
+
+import pytest
+from ensemble_job import Ensemble, members
+
+THREE = ["m.00", "m.01", "m.02"]
+# With two slots on a node, a and b each have one on nodes 0 and 1.
+CROSSED = 'world = [{name = "a", ranks = "0,2"}, {name = "b", ranks = "1,3"}]'
+
+
+@pytest.fixture
+def start(start_world):
+    def start(layout, *flags, running=THREE):
+        job = Ensemble.start(start_world, layout, *flags)
+        job.await_attempt(*running)
+        return job
+    return start
+
+
+def crash(job, name, attempts):
+    for attempt in attempts:
+        job.await_attempt(name, attempt=attempt)
+        job.order(name, "kill -9 $$")
+
+
+def test_a_member_that_always_fails_moves_and_ends_alone_and_uses_up_no_spare(start):
+    job = start(members(3), "--nodes=2", "--slots=4", "--spare-nodes=1")
+    spares = job.cluster.status()["spares"]
+    crash(job, "m.01", range(3))
+    job.expect(lambda: job.rows()["m.01"]["nodes"] != "0")
+    assert job.cluster.status()["spares"] == spares
+    crash(job, "m.01", range(4, 6))
+    assert job.wait("m.01") == 137
+    status = job.cluster.status()
+    assert status["spares"] == spares + 2 and not status["drained"]
+    assert [job.rows()[name]["restarts"] for name in ("m.00", "m.02")] == [0, 0]
+    job.let_exit("m.00", "m.02")
+    assert job.status() == 137
+
+
+def test_a_node_that_two_worlds_suspect_is_drained(start):
+    job = start(members(3), "--nodes=1", "--slots=6", "--spare-nodes=1")
+    crash(job, "m.00", range(3))
+    job.expect(lambda: job.column("nodes") == ["1", "0", "0"])
+    crash(job, "m.01", range(3))
+    job.expect(lambda: job.column("nodes") == ["1", "1", "1"])
+    job.let_exit(*THREE)
+    assert job.status() == 0
+
+
+def test_two_short_worlds_pool_their_slots_and_run_in_turn(start):
+    job = start(CROSSED, "--nodes=2", "--slots=2", "--spare-nodes=0", running=["a", "b"])
+    job.cluster.json("drain", "1", "--force")
+    job.await_attempt("a", attempt=1)
+    assert job.column("state") == ["running", "short"]
+    job.let_exit("a")
+    job.await_attempt("b", attempt=1)
+    job.let_exit("b")
+    assert job.status() == 0
+
+
+def test_a_failure_stops_the_others_if_the_layout_says_so(start):
+    job = start(members(3, keys='on_error = "end-job"'))
+    job.let_exit("m.00")
+    assert job.wait("m.00") == 0
+    job.let_exit("m.01", status=3)
+    assert job.status() == 3
+    assert job.column("state") == ["finished", "failed", "stopped"]
+
+
+def test_a_service_is_stopped_when_the_last_other_world_has_ended(start):
+    layout = members(2) + '[[world]]\nname = "io"\nranks = "4-5"\nservice = true\n'
+    job = start(layout, running=["io", "m.00", "m.01"])
+    job.let_exit("m.00", "m.01")
+    assert job.status() == 0
+    assert job.column("state") == ["stopped", "finished", "finished"]
