@@ -94,8 +94,6 @@ ProcessState state_of(pid_t pid) {
   return first;
 }
 
-Processes threads_of(pid_t pid) { return numbers_in(fmt::format("/proc/{}/task", pid)); }
-
 Processes children_of(pid_t pid, Threads threads) {
   if (pid == 0) return {};
   const Processes parents = threads == Threads::kFirst ? Processes{{pid}} : threads_of(pid);

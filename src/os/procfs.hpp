@@ -52,7 +52,6 @@ enum class Threads : uint8_t { kAll, kFirst };
 [[nodiscard]] Processes children_of(pid_t pid, Threads threads = Threads::kAll);
 // The process, and then all its descendants.
 [[nodiscard]] Processes family_of(pid_t pid, Threads threads = Threads::kAll);
-[[nodiscard]] Processes threads_of(pid_t pid);
 // False if it may have missed some.
 bool signal_descendants(pid_t pid, int signal);
 [[nodiscard]] Processes all_processes();
