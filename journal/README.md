@@ -105,6 +105,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [keep-streams](keep-streams.md): Encrypting copies, and sharing a file among streams.
 - [copies-belong-to-launchers](copies-belong-to-launchers.md): Why copies belong to launchers, and not to worlds.
 - [flush-design](flush-design.md): Flushing checkpoints to disk.
+- [keep-many-worlds](keep-many-worlds.md): Checkpoints for each of many worlds, and a world's last flush.
 - [flush-check](flush-check.md): The promises on flushes, checked.
 
 ## MPI

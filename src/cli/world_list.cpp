@@ -6,13 +6,14 @@
 
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
+#include "directory/world_outcome.hpp"
 
 namespace pset::cli {
 namespace {
 
 // By WorldPhase.
-constexpr std::array kPhases{"starting", "running",  "restarting", "hung",
-                             "short",    "finished", "failed",     "stopped"};
+constexpr std::array kPhases{"starting", "running",  "restarting", "hung",   "short",
+                             "flushing", "finished", "failed",     "stopped"};
 
 }  // namespace
 
@@ -20,6 +21,8 @@ const char* to_text(WorldPhase phase) { return kPhases.at(static_cast<size_t>(ph
 
 WorldPhase phase_of(const WorldRecord& world, bool job_has_ended, bool is_short) {
   using enum WorldPhase;
+  if (world.end && !world.flush.is_settled(Occasion::kEnd))
+    return job_has_ended ? kStopped : kFlushing;
   if (world.end) return world.end->status == 0 ? kFinished : kFailed;
   if (job_has_ended) return kStopped;
   if (is_short && !world.state.lacks_nodes) return kShort;
@@ -29,7 +32,7 @@ WorldPhase phase_of(const WorldRecord& world, bool job_has_ended, bool is_short)
 }
 
 std::optional<End> end_of(const WorldRecord& world, const std::optional<End>& job) {
-  if (world.end || !job) return world.end;
+  if (world.end || !job) return outcome_of(world, job.has_value());
   const bool is_cut_off = job->status == 0 && !world.terms.service;
   return End{is_cut_off ? 128 + SIGTERM : job->status, "the job ended first: " + job->reason};
 }

@@ -15,7 +15,8 @@ enum class WorldPhase : uint8_t {
   kRunning,
   kRestarting,
   kHung,
-  kShort,  // it has vacant ranks, and waits for spares
+  kShort,     // it has vacant ranks, and waits for spares
+  kFlushing,  // it has ended, and its last checkpoint is on its way to the disk
   kFinished,
   kFailed,
   kStopped  // by the job's end

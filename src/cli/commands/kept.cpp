@@ -5,6 +5,7 @@
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
 #include "cli/run/flush_flags.hpp"
+#include "cli/world_list.hpp"
 #include "flush/helper_process.hpp"
 #include "os/random_name.hpp"
 
@@ -52,13 +53,14 @@ std::string render_kept(const Json& kept) {
 // this call. `world` becomes the name by which to ask again, which is empty if none is declared.
 admin::Status fresh_status(const Daemon& daemon, std::string& world) {
   if (!daemon.status.ended && !daemon.status.ending) std::ignore = Observer(daemon).latest();
-  const admin::Status all =
-      must(admin::call(daemon.dir, admin::GetStatus{.world = world, .worlds = world.empty()}));
-  if (!world.empty() && all.worlds.empty())
-    throw Failure(PSET_NOT_FOUND, "the job has no world {:?}", world);
-  if (all.declares_worlds && all.worlds.size() != 1)
-    throw Failure(PSET_BAD_ARGUMENT, "name one of the job's worlds; pset worlds lists them");
-  world = all.declares_worlds ? all.worlds[0].name() : "";
+  const admin::Status all = must(admin::call(daemon.dir, admin::GetStatus{.worlds = true}));
+  if (!world.empty()) std::ignore = world_in(all, world);
+  if (world.empty() && all.declares_worlds) {
+    if (all.worlds.size() != 1)
+      throw Failure(PSET_BAD_ARGUMENT, "name one of the job's worlds; see pset worlds");
+    world = all.worlds[0].name();
+  }
+  if (!all.declares_worlds) world.clear();
   return must(admin::call(daemon.dir, admin::GetStatus{.world = world}));
 }
 
@@ -227,7 +229,7 @@ CLI::Option* add_in(CLI::App& app, std::string& path) {
 }
 
 CLI::Option* add_world(CLI::App& app, std::string& name) {
-  return app.add_option("WORLD", name, "Which one, if the job has several")->check(refuse_empty);
+  return app.add_option("world", name, "Its name, if the job has several")->check(refuse_empty);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cli/history/replay.hpp"
+#include "directory/world_outcome.hpp"
 
 namespace pset::cli {
 namespace {
@@ -35,20 +36,23 @@ void drop_sets(Layout& layout, Names dropped) {
 
 }  // namespace
 
-// A world whose end can't be read runs again. That costs only time, and a refusal would cost the job.
+// A world whose end can't be read runs again. That costs only time, and a refusal would cost the
+// job.
 std::vector<FinishedWorld> finished_worlds_in(const std::filesystem::path& dir) try {
   Replay replay(JobLog::of_earlier_run(dir));
   if (replay.lacks_entries()) progress(fmt::format("{}: {}", dir.string(), replay.gap()));
   replay.run([](const Event& /*event*/) {});
   std::vector<FinishedWorld> finished;
   for (const auto& [name, world] : replay.directory().worlds()) {
-    if (world.end && world.end->status == 0 && !world.terms.service)
+    const std::optional<End> end = outcome_of(world, true);
+    if (end && end->status == 0 && !world.terms.service)
       finished.push_back({world.terms, world.ranks});
   }
   return finished;
 } catch (const Failure& failure) {
   if (failure.exit_code() == kExitBadInput) throw;
-  progress(fmt::format("{} can't tell which worlds have finished: {}", dir.string(), failure.what()));
+  progress(
+      fmt::format("{} can't tell which worlds have finished: {}", dir.string(), failure.what()));
   return {};
 }
 

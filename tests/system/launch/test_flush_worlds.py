@@ -1,0 +1,189 @@
+"""--flush in a job of several worlds: each has its own folder, last flush and status."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from flushed_world import BAD_DISK, sign
+from harness import eventually, run_pset
+from kept_ensemble import NAMES, KeptEnsemble, on_disk, own_files
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "kept"
+
+
+@pytest.fixture
+def start(start_world, folder):
+    return lambda *flags, **options: KeptEnsemble(start_world, "--keep=64K", "--flush", folder,
+                                                  *flags, **options)
+
+
+def flush_all(job, *numbers):
+    for number in numbers:
+        for member in job.members:
+            member.flush(number)
+    return job
+
+
+def test_each_world_is_flushed_at_its_own_end_and_resumes_from_its_own_folder(start, folder):
+    job = flush_all(start(), 10)
+    first, second, third = job.members
+    first.order("save 20; exit")
+    second.commit(30)
+    third.commit(40)
+    assert first.status() == 0 and on_disk(folder / "m.0") == [20, 10]
+    job.pset("end", "--world", "m.1", "--status", 3)
+    assert second.status() == 3 and on_disk(folder / "m.1") == [30, 10]
+    assert on_disk(folder / "m.2") == [10]
+    third.order("save 50; exit")
+    assert job.world.status() == 3
+    assert on_disk(folder / "m.2") == [50, 10]
+
+    job = start()
+    assert [member.found() for member in job.members] == [
+        own_files(name, number, "disk") for name, number in zip(NAMES, [20, 30, 50])]
+    for member in job.members:
+        member.commit(60)
+        member.order("save 70; exit")
+    assert job.world.status() == 0, job.errors()
+    assert [on_disk(folder / name)[0] for name in NAMES] == [70] * 3
+
+
+@pytest.mark.parametrize("ending", ["pset end", "a signal"])
+def test_the_jobs_end_flushes_every_world(start, folder, ending):
+    job = flush_all(start(), 10)
+    for member in job.members:
+        member.commit(20)
+    if ending == "pset end":
+        job.pset("end")
+        sign(job, "stop")
+    else:
+        job.world.run.terminate()
+    assert job.world.status() == (0 if ending == "pset end" else 143), job.errors()
+    assert [on_disk(folder / name) for name in NAMES] == [[20, 10]] * 3
+
+
+def test_a_world_has_no_status_until_its_last_flush_is_over(start, folder, preload):
+    job = flush_all(start(**preload(BAD_DISK)), 10)
+    hung = sign(job, "hung")
+    first = job.members[0]
+    first.order("save 20; exit")
+    eventually(lambda: first.row()["state"] == "flushing")
+    assert first.row()["status"] is None
+    assert job.pset("wait", "--world", "m.0", "--timeout", "200ms").returncode == 124
+    # Its slots are free meanwhile, and its buddy writes the files if its node is lost.
+    eventually((job.cluster.folder / "hanging").exists)
+    job.world.lose_node(0)
+    job.node = 1
+    hung.unlink()
+    assert first.status() == 0 and on_disk(folder / "m.0") == [20, 10]
+
+
+def test_a_world_whose_last_flush_fails_gets_74_and_so_does_the_job(start, folder, preload):
+    job = flush_all(start(**preload(BAD_DISK)), 10)
+    first, second, third = job.members
+    full = sign(job, "full")
+    first.order("save 20; exit")
+    assert first.status() == 74
+    assert "checkpoint 20 has not reached the disk" in first.row()["reason"]
+    full.unlink()
+    second.order("save 20; exit")
+    assert second.status() == 0
+    third.order("exit")
+    assert job.world.status() == 74 and "m.0" in job.errors().splitlines()[-1]
+    assert [on_disk(folder / name)[0] for name in NAMES] == [10, 20, 10]
+
+
+def test_a_world_that_still_owed_its_last_flush_runs_again(start, folder, preload):
+    job = flush_all(start(**preload(BAD_DISK)), 10)
+    first, second, _ = job.members
+    second.order("exit")
+    assert second.status() == 0
+    sign(job, "hung")
+    first.order("save 20; exit")
+    eventually(lambda: first.row()["state"] == "flushing")
+    job.pset("end", "--status", 75)
+    job.pset("end", "--status", 75)
+    sign(job, "stop")
+    assert job.world.status() == 75
+
+    job = start("--after", job.cluster.dir)
+    assert job.members[0].found() == own_files("m.0", 10, "disk")
+    assert job.members[1].row()["state"] == "finished"
+
+
+def test_a_last_seal_that_is_not_committed_costs_the_job_its_0(start):
+    job = flush_all(start("--grace=1s"), 10)
+    job.members[0].order("[ $PSET_WORLD_RANK = 1 ] || save 20; exit")
+    job.members[1].order("[ $PSET_WORLD_RANK = 1 ] || save 20; exit")
+    job.members[2].order("exit")
+    assert job.world.status() == 74
+    assert "the last checkpoint, 20, was not committed" in job.errors()
+
+
+def test_a_world_that_is_ended_with_no_copy_left_gets_74(start):
+    job = flush_all(start(), 10)
+    first = job.members[0]
+    first.commit(20)
+    holders = {int(part.relative_to(job.cluster.dir).parts[0].removeprefix("node"))
+               for part in job.cluster.dir.glob("node*/launch-*/*/of.*/part.1.20.*")}
+    (job.node,) = {0, 1, 2} - holders
+    job.pset("drain", job.node)  # so that the world can't start there
+    for node in holders:
+        os.kill(job.world.launcher_pid(node), signal.SIGKILL)
+    job.pset("end", "--world", "m.0")
+    assert first.status() == 74
+
+
+def test_a_rejection_takes_back_only_its_own_world(start, folder):
+    job = flush_all(start(), 10, 20)
+    first, second, third = job.members
+    assert job.json("reject", "m.1", "--from", 20)["resumes_from"] == 10
+    assert second.next_attempt() == own_files("m.1", 10, "disk")
+    first.order("python3 -c 'import pset; pset.keep_reject(20, \"NaNs\")'")
+    assert first.next_attempt() == own_files("m.0", 10, "disk")
+    assert [on_disk(folder / name) for name in NAMES] == [[10], [10], [20, 10]]
+    assert third.row()["restarts"] == 0
+    job.world.finish()
+
+
+def test_a_world_that_keeps_crashing_tries_its_checkpoint_before(start, folder):
+    job = flush_all(start("--max-crashes=3"), 10, 20)
+    first, second, _ = job.members
+    assert first.crash() == own_files("m.0", 20)
+    assert first.crash() == own_files("m.0", 10, "disk")
+    first.flush(30)
+    assert [on_disk(folder / name) for name in NAMES[:2]] == [[30, 10], [20, 10]]
+    assert second.row()["restarts"] == 0
+
+
+def test_a_folder_that_one_world_cannot_use_ends_only_that_world(start, folder, tmp_path):
+    flush_all(start(), 10).world.finish()
+    for file in folder.glob("m.0/*/*.tar"):
+        file.write_bytes(b"")
+    assert run_pset("unpack", "--in", folder / "m.1", "--to", tmp_path / "plain").returncode == 0
+    assert run_pset("pack", "--in", folder / "m.2", "--from", tmp_path / "plain",
+                    "--number", 15).returncode == 0
+    shutil.rmtree(tmp_path / "plain/1")
+    assert run_pset("pack", "--in", folder / "m.1", "--from", tmp_path / "plain",
+                    "--number", 10).returncode == 0
+    job = start()
+    first, second, third = job.members
+    assert third.found() == [f"15 from disk: m.1/{rank} at 10" for rank in range(2)]
+    assert [first.status(), second.status()] == [1, 2]
+    third.flush(20)
+
+
+def test_a_folder_of_a_job_of_one_world_is_resumed_by_a_declared_one(start_world, folder):
+    shutil.copytree(Path(__file__).with_name("flush_format_1"), folder / "coupled")
+    world = start_world("--keep=64K", "--flush", folder, "--trust-wrapper", layout="""
+        [[world]]\nname = "coupled"\nfirst = 0\ncount = 6
+        [[world]]\nname = "other"\nfirst = 6\ncount = 2""", script="""
+        [ $PSET_SET = other ] || echo $PSET_KEPT $(cat $PSET_KEEP/last/deep/state)""")
+    assert world.status() == 0, world.errors.read_text()
+    assert sorted(world.output.read_text().splitlines()) == [
+        f"20 {rank} of world 0 at 20" for rank in range(6)]
