@@ -1,4 +1,5 @@
-/* A model for ./flush-chains that only seals. Its result depends on every rank's every step.
+/* A model for ./flush-chains that only seals. Its result depends on every rank's every step,
+ * and on which member of an ensemble it is.
  *
  *   chained STEPS
  *
@@ -53,7 +54,9 @@ static uint64_t sum(uint64_t own) {
 static void begin(int64_t kept) {
   MPI_Comm_rank(world, &rank);
   state.step = state.spoiled_at = 0;
-  for (int at = 0; at < WORDS; ++at) state.words[at] = (uint64_t)rank * WORDS + at;
+  const char* copy = getenv("PSET_WORLD_COPY");
+  const uint64_t salt = copy ? strtoull(copy, NULL, 10) << 32 : 0;
+  for (int at = 0; at < WORDS; ++at) state.words[at] = salt + (uint64_t)rank * WORDS + at;
   FILE* file = kept ? open_kept("last/state", "r") : NULL;
   /* The files of a world that is over may go at any time, and then this sum fails. */
   const int is_whole = !kept || (file && fread(&state, sizeof state, 1, file) == 1);

@@ -8,9 +8,9 @@ from pathlib import Path
 from harness import eventually, run_pset
 from kept_world import WITH_PSET
 
-# On two nodes of three slots, m.0 has node 0, m.2 has node 1, and m.1 lies across both.
+# On two nodes of three slots, m.00 has node 0, m.02 has node 1, and m.01 lies across both.
 LAYOUT = '[[world]]\nname = "m"\ncopies = 3\nfirst = 0\ncount = 2\n'
-NAMES = ["m.0", "m.1", "m.2"]
+NAMES = ["m.00", "m.01", "m.02"]
 
 # Tells what it has found, and then runs each of its world's orders once.
 RANK = r"""

@@ -35,13 +35,13 @@ def test_each_world_is_flushed_at_its_own_end_and_resumes_from_its_own_folder(st
     first.order("save 20; exit")
     second.commit(30)
     third.commit(40)
-    assert first.status() == 0 and on_disk(folder / "m.0") == [20, 10]
-    job.pset("end", "--world", "m.1", "--status", 3)
-    assert second.status() == 3 and on_disk(folder / "m.1") == [30, 10]
-    assert on_disk(folder / "m.2") == [10]
+    assert first.status() == 0 and on_disk(folder / "m.00") == [20, 10]
+    job.pset("end", "--world", "m.01", "--status", 3)
+    assert second.status() == 3 and on_disk(folder / "m.01") == [30, 10]
+    assert on_disk(folder / "m.02") == [10]
     third.order("save 50; exit")
     assert job.world.status() == 3
-    assert on_disk(folder / "m.2") == [50, 10]
+    assert on_disk(folder / "m.02") == [50, 10]
 
     job = start()
     assert [member.found() for member in job.members] == [
@@ -74,13 +74,13 @@ def test_a_world_has_no_status_until_its_last_flush_is_over(start, folder, prelo
     first.order("save 20; exit")
     eventually(lambda: first.row()["state"] == "flushing")
     assert first.row()["status"] is None
-    assert job.pset("wait", "--world", "m.0", "--timeout", "200ms").returncode == 124
+    assert job.pset("wait", "--world", "m.00", "--timeout", "200ms").returncode == 125
     # Its slots are free meanwhile, and its buddy writes the files if its node is lost.
     eventually((job.cluster.folder / "hanging").exists)
     job.world.lose_node(0)
     job.node = 1
     hung.unlink()
-    assert first.status() == 0 and on_disk(folder / "m.0") == [20, 10]
+    assert first.status() == 0 and on_disk(folder / "m.00") == [20, 10]
 
 
 def test_a_world_whose_last_flush_fails_gets_74_and_so_does_the_job(start, folder, preload):
@@ -94,7 +94,7 @@ def test_a_world_whose_last_flush_fails_gets_74_and_so_does_the_job(start, folde
     second.order("save 20; exit")
     assert second.status() == 0
     third.order("exit")
-    assert job.world.status() == 74 and "m.0" in job.errors().splitlines()[-1]
+    assert job.world.status() == 74 and "m.00" in job.errors().splitlines()[-1]
     assert [on_disk(folder / name)[0] for name in NAMES] == [10, 20, 10]
 
 
@@ -112,7 +112,7 @@ def test_a_world_that_still_owed_its_last_flush_runs_again(start, folder, preloa
     assert job.world.status() == 75
 
     job = start("--after", job.cluster.dir)
-    assert job.members[0].found() == own_files("m.0", 10, "disk")
+    assert job.members[0].found() == own_files("m.00", 10, "disk")
     assert job.members[1].row()["state"] == "finished"
 
 
@@ -135,17 +135,17 @@ def test_a_world_that_is_ended_with_no_copy_left_gets_74(start):
     job.pset("drain", job.node)  # so that the world can't start there
     for node in holders:
         os.kill(job.world.launcher_pid(node), signal.SIGKILL)
-    job.pset("end", "--world", "m.0")
+    job.pset("end", "--world", "m.00")
     assert first.status() == 74
 
 
 def test_a_rejection_takes_back_only_its_own_world(start, folder):
     job = flush_all(start(), 10, 20)
     first, second, third = job.members
-    assert job.json("reject", "m.1", "--from", 20)["resumes_from"] == 10
-    assert second.next_attempt() == own_files("m.1", 10, "disk")
+    assert job.json("reject", "m.01", "--from", 20)["resumes_from"] == 10
+    assert second.next_attempt() == own_files("m.01", 10, "disk")
     first.order("python3 -c 'import pset; pset.keep_reject(20, \"NaNs\")'")
-    assert first.next_attempt() == own_files("m.0", 10, "disk")
+    assert first.next_attempt() == own_files("m.00", 10, "disk")
     assert [on_disk(folder / name) for name in NAMES] == [[10], [10], [20, 10]]
     assert third.row()["restarts"] == 0
     job.world.finish()
@@ -154,8 +154,8 @@ def test_a_rejection_takes_back_only_its_own_world(start, folder):
 def test_a_world_that_keeps_crashing_tries_its_checkpoint_before(start, folder):
     job = flush_all(start("--max-crashes=3"), 10, 20)
     first, second, _ = job.members
-    assert first.crash() == own_files("m.0", 20)
-    assert first.crash() == own_files("m.0", 10, "disk")
+    assert first.crash() == own_files("m.00", 20)
+    assert first.crash() == own_files("m.00", 10, "disk")
     first.flush(30)
     assert [on_disk(folder / name) for name in NAMES[:2]] == [[30, 10], [20, 10]]
     assert second.row()["restarts"] == 0
@@ -163,17 +163,17 @@ def test_a_world_that_keeps_crashing_tries_its_checkpoint_before(start, folder):
 
 def test_a_folder_that_one_world_cannot_use_ends_only_that_world(start, folder, tmp_path):
     flush_all(start(), 10).world.finish()
-    for file in folder.glob("m.0/*/*.tar"):
+    for file in folder.glob("m.00/*/*.tar"):
         file.write_bytes(b"")
-    assert run_pset("unpack", "--in", folder / "m.1", "--to", tmp_path / "plain").returncode == 0
-    assert run_pset("pack", "--in", folder / "m.2", "--from", tmp_path / "plain",
+    assert run_pset("unpack", "--in", folder / "m.01", "--to", tmp_path / "plain").returncode == 0
+    assert run_pset("pack", "--in", folder / "m.02", "--from", tmp_path / "plain",
                     "--number", 15).returncode == 0
     shutil.rmtree(tmp_path / "plain/1")
-    assert run_pset("pack", "--in", folder / "m.1", "--from", tmp_path / "plain",
+    assert run_pset("pack", "--in", folder / "m.01", "--from", tmp_path / "plain",
                     "--number", 10).returncode == 0
     job = start()
     first, second, third = job.members
-    assert third.found() == [f"15 from disk: m.1/{rank} at 10" for rank in range(2)]
+    assert third.found() == [f"15 from disk: m.01/{rank} at 10" for rank in range(2)]
     assert [first.status(), second.status()] == [1, 2]
     third.flush(20)
 

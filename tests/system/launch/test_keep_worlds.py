@@ -26,13 +26,13 @@ def two_copies(number, *names):
 def test_each_world_gets_its_own_files_whatever_the_others_have_committed(job):
     first, second, third = job.members
     assert job.copies() == two_copies(10, *NAMES)
-    assert first.crash() == own_files("m.0", 10)
+    assert first.crash() == own_files("m.00", 10)
     first.commit(50)
     second.commit(20)  # it does not follow the first's, which has a higher version too
-    assert second.crash() == own_files("m.1", 20)
-    assert first.crash() == own_files("m.0", 50)
+    assert second.crash() == own_files("m.01", 20)
+    assert first.crash() == own_files("m.00", 50)
     assert third.row()["restarts"] == 0
-    assert third.crash() == own_files("m.2", 10)
+    assert third.crash() == own_files("m.02", 10)
     job.world.finish()
 
 
@@ -40,8 +40,8 @@ def test_a_world_of_one_node_outlives_that_node(job):
     first, second, third = job.members
     job.world.lose_node(0)
     job.node = 1
-    assert first.next_attempt() == own_files("m.0", 10)
-    assert second.next_attempt() == own_files("m.1", 10)
+    assert first.next_attempt() == own_files("m.00", 10)
+    assert second.next_attempt() == own_files("m.01", 10)
     third.commit(20)
     assert third.row()["restarts"] == 0
     job.world.finish()
@@ -50,8 +50,8 @@ def test_a_world_of_one_node_outlives_that_node(job):
 def test_a_launcher_that_leaves_hands_on_the_copies_of_all_its_worlds(job):
     first, second, third = job.members
     os.kill(job.world.launcher_pid(1), signal.SIGTERM)
-    assert second.next_attempt() == own_files("m.1", 10)
-    assert third.next_attempt() == own_files("m.2", 10)
+    assert second.next_attempt() == own_files("m.01", 10)
+    assert third.next_attempt() == own_files("m.02", 10)
     assert first.row()["restarts"] == 0
     job.world.finish()
 
@@ -59,10 +59,10 @@ def test_a_launcher_that_leaves_hands_on_the_copies_of_all_its_worlds(job):
 def test_an_ended_world_leaves_no_copy(job):
     first, second, third = job.members
     first.order("exit")
-    job.pset("end", "--world", "m.1")
-    eventually(lambda: job.copies() == two_copies(10, "m.2"))
+    job.pset("end", "--world", "m.01")
+    eventually(lambda: job.copies() == two_copies(10, "m.02"))
     eventually(lambda: len(list(job.cluster.dir.glob("node*/launch-*/*/of.*"))) == 2)
-    assert third.crash() == own_files("m.2", 10)
+    assert third.crash() == own_files("m.02", 10)
     job.world.finish()
 
 
@@ -79,11 +79,11 @@ def test_a_node_frees_the_copies_of_a_world_that_has_gone_on_without_it(job):
 def test_a_layout_can_give_each_world_its_own_limit(start_world):
     layout = LAYOUT.replace("copies = 3", "copies = 2") + """keep = "4K"
         [[world]]\nname = "plain"\nfirst = 4\ncount = 2\n"""
-    job = KeptEnsemble(start_world, layout=layout, names=["m.0", "m.1", "plain"])
+    job = KeptEnsemble(start_world, layout=layout, names=["m.00", "m.01", "plain"])
     first, second, plain = job.members
     assert [rank["home"] for rank in plain.ranks()] == ["", ""]
     first.commit(10)
-    assert first.crash() == own_files("m.0", 10)
+    assert first.crash() == own_files("m.00", 10)
     second.order("head -c 5000 /dev/zero >$PSET_KEEP/next/large; save 10 || exit $?")
     assert second.status() == 2
 
@@ -93,4 +93,4 @@ def test_a_command_must_name_one_of_the_worlds(job):
         unnamed, unknown = job.pset(command), job.pset(command, "m.9")
         assert unnamed.returncode == 2 and "name one of" in unnamed.stderr
         assert unknown.returncode == 2 and "m.9" in unknown.stderr
-    assert "m.0 has not started with --flush" in job.pset("flush", "m.0").stderr
+    assert "m.00 has not started with --flush" in job.pset("flush", "m.00").stderr
