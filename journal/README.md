@@ -81,6 +81,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [slow-nodes](slow-nodes.md): Naming a slow node.
 - [retries-and-bad-nodes](retries-and-bad-nodes.md): Failed restarts and bad nodes.
 - [hangs](hangs.md): Noticing a hang.
+- [a-runner-for-each-world](a-runner-for-each-world.md): How one launcher runs many worlds on one pool of slots.
 - [worlds-in-the-log](worlds-in-the-log.md): Worlds in the log, and who gets the spares.
 - [finished-nodes](finished-nodes.md): Why a world outlives the nodes that have finished.
 - [rank-0s-input](rank-0s-input.md): Giving every world the same input.

@@ -85,7 +85,7 @@ void WorldState::note_version(bool is_harmless) {
 }
 
 void WorldState::hand_over(const std::vector<int64_t>& crashes) {
-  if (!crashes.empty()) handed = {restarts + 1, crashes};
+  handed = {restarts + 1, crashes};
 }
 
 }  // namespace pset

@@ -206,8 +206,8 @@ std::vector<std::string> LaunchFlags::words() const {
   return words;
 }
 
-std::vector<launch::Program> LaunchFlags::all_programs(
-    const std::vector<std::string>& program) const {
+std::vector<launch::Program> LaunchFlags::all_programs(const std::vector<std::string>& program,
+                                                       bool many_worlds) const {
   std::vector<launch::Program> all;
   for (const std::string& text : programs) {
     launch::Program next = parse_program(text);
@@ -223,7 +223,8 @@ std::vector<launch::Program> LaunchFlags::all_programs(
   if (all.empty()) throw Failure(PSET_BAD_ARGUMENT, "give a program after --, or --program");
   for (launch::Program& one : all) {
     paths.anchor(one);
-    if (!wrapped.empty()) one.file = must(launch::find_program(wrapped));
+    if (!wrapped.empty() && (!many_worlds || one.set.empty()))
+      one.file = must(launch::find_program(wrapped));
   }
   if (all.size() > 1 && std::ranges::any_of(all, is_linked_to_library)) {
     throw Failure(PSET_BAD_ARGUMENT,
@@ -241,10 +242,12 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
   const bool many_worlds = layout.declares_worlds();
   if (many_worlds && !set.empty())
     throw Failure(PSET_BAD_ARGUMENT, "--set is for a layout that has no [[world]]");
+  if (many_worlds && !wrapped.empty() && program.empty())
+    throw Failure(PSET_BAD_ARGUMENT, "with [[world]], --wrapped is for the command after --");
   launch::Plan plan{.set = set.empty() && !many_worlds ? widest_set(layout, sets) : set,
                     .layout_ranks = named_ranks(layout),
                     .slots = slots,
-                    .programs = all_programs(program),
+                    .programs = all_programs(program, many_worlds),
                     .label = label,
                     .policy = {.max_crashes = max_crashes, .starts_early = start_early},
                     .init_limit = init_limit,

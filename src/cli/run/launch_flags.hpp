@@ -38,9 +38,10 @@ struct LaunchFlags {
   std::vector<CLI::Option*> add_flags(CLI::App& app, const std::string& default_slots);
   // The same flags as words, for `pset launch`.
   [[nodiscard]] std::vector<std::string> words() const;
-  // `program` is for the ranks that `programs` leave. Fails if one of them can't be run.
-  [[nodiscard]] std::vector<launch::Program> all_programs(
-      const std::vector<std::string>& program) const;
+  // `program` is for the ranks that `programs` leave. Fails if one of them can't be run. With
+  // `many_worlds`, --wrapped is only for `program`, since other worlds may have no MPI.
+  [[nodiscard]] std::vector<launch::Program> all_programs(const std::vector<std::string>& program,
+                                                          bool many_worlds = false) const;
   // All that the flags and the layout settle. Fails if they don't fit each other.
   [[nodiscard]] launch::Plan plan(const Layout& layout,
                                   const std::vector<std::string>& program) const;

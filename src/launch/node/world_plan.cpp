@@ -12,6 +12,10 @@ Plan plan_for_world(const Plan& node, const WorldTerms& terms) {
   if (!terms.parameter.empty()) plan.parameter = terms.parameter;
   plan.program_name = terms.program;
   plan.programs = node.programs_for(terms);
+  // --wrapped is for the command after --, which comes last.
+  plan.is_wrapped = node.is_wrapped && std::ranges::all_of(plan.programs, [&](const Program& one) {
+                      return one.file == node.programs.back().file;
+                    });
   plan.long_pmi_lines = read_long_pmi_lines(plan.programs);
   plan.policy.is_one_of_many = true;
   plan.policy.tells_end = false;

@@ -1,5 +1,6 @@
 #include "launch/node/world_runners.hpp"
 
+#include "directory/job_status.hpp"
 #include "launch/node/world_plan.hpp"
 
 namespace pset::launch {
@@ -47,6 +48,9 @@ void WorldRunners::remove_done() {
     node_.supervision.unfollow_world(name);
   }
   std::erase(runners_, nullptr);
+  // This also frees the outputs that have been written since they were closed.
+  if (std::string why = outputs_.loss(); !why.empty())
+    node_.supervision.note_loss({kResultsLost, std::move(why)});
 }
 
 bool WorldRunners::has_one_before(WorldRunner::Step step) const {

@@ -17,7 +17,7 @@ class WorldRunners {
   // Adds runners for the declared worlds that have come to this node, until `deadline` but at least
   // one. Returns whether it has added any.
   [[nodiscard]] Result<bool> add_new_worlds(Time deadline);
-  // Removes those that are done.
+  // Removes those that are done, and reports what their outputs have lost since.
   void remove_done();
 
   [[nodiscard]] auto begin() const { return runners_.begin(); }

@@ -143,6 +143,7 @@ std::optional<End> Machine::judge(const Met& met) {
   if (progressed) crashes_.note_progress();
   if (!met.crashes.empty()) crashes_.inherit(met.crashes);
   if (progressed) retries_.note_progress();
+  has_swapped_ = policy_.is_one_of_many && (met.follows_swap || (has_swapped_ && !progressed));
   if (progressed || met.world.restarts != world_.restarts + 1) suspicion_.clear();
   const bool same_members = has_same_members(met.world);
   if (met.world.restarts > 0 && !(same_members && least.is_failure())) retries_.note_fault();
@@ -164,7 +165,9 @@ std::optional<End> Machine::judge(const Met& met) {
                fmt::format("rank {} {}, after {} restarts with no progress between", excused_->rank,
                            excused_->describe(), crashes_.count() - 1)};
   }
-  if (crashed || retried)
+  // A swap costs one of many worlds no spare, so a program that always fails would try every node.
+  if (lifetime >= Crashes::kLongLife) has_swapped_ = false;
+  if ((crashed || retried) && !has_swapped_)
     suspicion_.note(least.kind != Kind::kHung && world_.is_local(least.rank), lifetime);
   if (!crashed) return std::nullopt;
   if (!crashes_.note(least, lifetime) || retried) return std::nullopt;

@@ -35,6 +35,7 @@ struct Met {
   std::string culprit;            // the name of least.rank: "rank 5 (atmosphere/1 on node 2)"
   std::vector<int64_t> crashes;   // as counted by a launcher that was swapped out of the last world
   std::vector<std::string> lost;  // the last world's nodes that this one lacks: "node 2 (cn17)"
+  bool follows_swap = false;      // a suspect node was swapped out of the last world
 };
 
 // How far a rank has come with MPI.
@@ -325,13 +326,14 @@ class Machine {
   Time unsettled_until_;            // that of Flapped, in whichever world
   std::optional<Time> held_until_;  // no rank of an earlier world runs after this
   bool follows_own_ = false;        // every such rank is known to be gone already
-  bool has_given_up_ = false;       // on the world, whose end is on its way to the log
-  bool released_ = false;           // the ranks may have started
-  Time leased_until_;               // as of the last Tick, which is all that the LeaseGuard knows
-  Duration unleased_for_{};         // since the last lease, with ranks and no hold
-  Duration stalled_for_{};          // the same, since the node was last without a majority
-  bool confirmed_ = false;          // their world, since they were last stopped
-  bool has_newcomers_ = false;      // some world has had, and they may still be new
+  bool has_swapped_ = false;  // the world has been moved off a suspect node, with no progress since
+  bool has_given_up_ = false;   // on the world, whose end is on its way to the log
+  bool released_ = false;       // the ranks may have started
+  Time leased_until_;           // as of the last Tick, which is all that the LeaseGuard knows
+  Duration unleased_for_{};     // since the last lease, with ranks and no hold
+  Duration stalled_for_{};      // the same, since the node was last without a majority
+  bool confirmed_ = false;      // their world, since they were last stopped
+  bool has_newcomers_ = false;  // some world has had, and they may still be new
   std::optional<Doubt> doubt_;
   std::optional<Time> signal_due_;  // SIGTERM has killed a rank, and may be on its way to us
   std::optional<RanksGone> gone_;   // put off until that is known

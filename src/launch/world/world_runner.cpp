@@ -275,8 +275,10 @@ void WorldRunner::complete(Event& event) {
     joint_exit_.note_signal(current_time(), signalled->signal, last_world());
   }
   const HandedCrashes& handed = logged().handed;
-  if (auto* met = std::get_if<Met>(&event); met && met->world.restarts == handed.restarts)
+  if (auto* met = std::get_if<Met>(&event); met && met->world.restarts == handed.restarts) {
     met->crashes = handed.crashes;
+    met->follows_swap = handed.restarts > 0;
+  }
   // Here, since a Met that is ahead of it in the queue shuts the gate.
   if (auto* tick = std::get_if<Tick>(&event)) hold_back_new_ranks(tick->lease);
   if (auto* gone = std::get_if<RanksGone>(&event)) {

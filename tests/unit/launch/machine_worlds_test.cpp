@@ -58,6 +58,20 @@ TEST_F(OneOfMany, ANewcomerThatLacksTheProgramGivesWayAndStaysInTheJob) {
   EXPECT_EQ(step(MustStay{}), "arrive");
 }
 
+TEST_F(OneOfMany, AWorldThatFailsAgainAfterASwapSuspectsNoFurtherNode) {
+  for (const bool follows_swap : {false, true}) {
+    Machine machine({.retries = {.limit = 1h}, .is_one_of_many = true});
+    std::string suspicion;
+    for (uint64_t restarts = 1; restarts < 10; ++restarts) {
+      const World world{.restarts = restarts, .nodes = {0}, .local = {{.rank = 0}}};
+      const Met met{world, {Kind::kExited, 0, 3}, "", {}, {}, follows_swap && restarts == 1};
+      suspicion = std::get<StartRanks>(machine.step(clocks_, met).back()).suspicion;
+      std::ignore = machine.step(clocks_, RanksGone{});
+    }
+    EXPECT_EQ(suspicion.empty(), follows_swap);
+  }
+}
+
 TEST_F(OneOfMany, OneNodesDoubtOutweighsTheOthersFinish) {
   const Ending doubt{Kind::kFinished, 2, 74};
   EXPECT_LT(doubt.order(), Ending{Kind::kFinished}.order());
