@@ -139,7 +139,7 @@ int launch(const Context& context, const LaunchOptions& options) {
                   helper.string());
   }
   const std::filesystem::path mend = program_beside_us("pset-preload.so");
-  if (exists(mend)) plan.preload = mend;
+  if (flags.preloads && exists(mend)) plan.preload = mend;
   const std::filesystem::path libpmi = program_beside_us("../lib/pset/pmi/libpmi.so.0");
   if (exists(libpmi)) plan.libpmi = libpmi.lexically_normal();
   plan.policy.grace = options.grace;

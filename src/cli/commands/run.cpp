@@ -89,9 +89,8 @@ class Supervisor {
         init_(std::move(init)),
         workload_(workload_for(context, options, init_.layout)),
         cluster_(state_),
-        tasks_(children_,
-               {options.launch.linger, options.launch.warn_wrapper, options.launch.trust_wrapper}) {
-  }
+        tasks_(children_, {options.launch.linger, options.launch.warn_wrapper,
+                           options.launch.trust_wrapper, options.launch.preloads}) {}
 
   End run() {
     End end;

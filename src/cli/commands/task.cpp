@@ -49,6 +49,7 @@ int task(const Context& context, const TaskOptions& options) {
   Tasks tasks(children, {.linger = options.launch.linger,
                          .warn_wrapper = options.launch.warn_wrapper,
                          .trust_wrapper = options.launch.trust_wrapper,
+                         .preloads = options.launch.preloads,
                          .is_one_of_many = true});
   tasks.add(context.dir, label);
   try {

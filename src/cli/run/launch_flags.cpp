@@ -147,6 +147,15 @@ void LaunchFlags::add_wrapper_flags(CLI::App& app) {
                "Pass SIGUSR1 and its like to a rank's wrapper, not to its program");
   app.add_flag("--trust-wrapper", trust_wrapper,
                "Take a wrapper's status where pset can't see how its program ended");
+  app.add_option_function<std::string>(
+         "--wrapper",
+         [this](const std::string& mode) {
+           trust_wrapper = mode != "inspect";
+           preloads = mode != "off";
+         },
+         "trust is --trust-wrapper, and off also preloads no library [inspect]")
+      ->check(CLI::IsMember({"inspect", "trust", "off"}))
+      ->excludes("--trust-wrapper");
 }
 
 std::vector<CLI::Option*> LaunchFlags::add_flags(CLI::App& app, const std::string& default_slots) {
@@ -195,7 +204,7 @@ std::vector<std::string> LaunchFlags::words() const {
   for (const std::string& program : programs) words.push_back("--program=" + program);
   words.push_back("--linger=" + format_duration(linger));
   if (warn_wrapper) words.emplace_back("--warn-wrapper");
-  if (trust_wrapper) words.emplace_back("--trust-wrapper");
+  if (trust_wrapper) words.emplace_back(preloads ? "--trust-wrapper" : "--wrapper=off");
   if (!wrapped.empty()) words.push_back("--wrapped=" + wrapped);
   if (label) words.emplace_back("--label");
   if (start_early) words.emplace_back("--start-early");

@@ -27,6 +27,7 @@ struct LaunchFlags {
   Duration linger = launch::kDefaultLinger;
   bool warn_wrapper = false;
   bool trust_wrapper = false;
+  bool preloads = true;  // false with --wrapper off
   UnattendedFlags unattended;
   BindFlags binding;
   FlushFlags flush;

@@ -28,12 +28,16 @@ Descriptor pidfd_if_room(pid_t pid) {
 
 }  // namespace
 
-ProgramExits::ProgramExits(bool warn_wrapper)
+ProgramExits::ProgramExits(bool warn_wrapper, bool preloads)
     : warn_wrapper_(warn_wrapper),
+      preloads_(preloads),
       reports_(must(launch::Reports::open())),
       library_(open(library_path().c_str(), O_RDONLY | O_CLOEXEC)) {}
 
 void ProgramExits::prepare(size_t task, launch::Variables& variables) const {
+  variables[launch::kLauncherVariable] = reports_.setting(task, 0);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  if (!preloads_) return;
   std::string path = library_path();
   if (!library_) throw Failure(PSET_SYSTEM_ERROR, "cannot read {}, which is part of pset", path);
   // $LD_PRELOAD can't hold a space or a colon, and ld.so expands a dollar sign.
@@ -41,8 +45,6 @@ void ProgramExits::prepare(size_t task, launch::Variables& variables) const {
   variables["LD_PRELOAD"] = exported("LD_PRELOAD") + ":" + path;
   // Or else AddressSanitizer refuses to start behind a preloaded library.
   variables["ASAN_OPTIONS"] = "verify_asan_link_order=0:" + exported("ASAN_OPTIONS");
-  variables[launch::kLauncherVariable] = reports_.setting(task, 0);
-  prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
 
 bool ProgramExits::collect(const std::vector<Orphan>& orphans) {

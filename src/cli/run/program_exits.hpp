@@ -20,7 +20,8 @@ namespace pset::cli {
 class ProgramExits {
  public:
   // With `warn_wrapper`, a shell that may have a trap for a warning is taken to have one.
-  explicit ProgramExits(bool warn_wrapper);
+  // Unless it `preloads`, only libpset and the kernel tell of the programs.
+  ProgramExits(bool warn_wrapper, bool preloads);
 
   // Call it for each task before it starts.
   void prepare(size_t task, launch::Variables& variables) const;
@@ -110,6 +111,7 @@ class ProgramExits {
   void note_unnamed(pid_t parent, int wait_status);
 
   bool warn_wrapper_;
+  bool preloads_;
   launch::Reports reports_;
   Descriptor library_;
   std::map<pid_t, Process> processes_;

@@ -23,6 +23,7 @@ class Tasks {
     Duration linger = launch::kDefaultLinger;
     bool warn_wrapper = false;
     bool trust_wrapper = false;
+    bool preloads = true;
     // It then logs its exits for `pset end --by-exits`, and does not say that the end waits for it.
     bool is_one_of_many = false;
   };
@@ -124,7 +125,7 @@ class Tasks {
   Options options_;
   std::map<std::filesystem::path, launch::SupervisorLink> links_;
   std::deque<Task> tasks_;
-  ProgramExits exits_{options_.warn_wrapper};
+  ProgramExits exits_{options_.warn_wrapper, options_.preloads};
   std::optional<Sweeper> sweeper_;              // from the first start on
   std::optional<launch::Bystander> bystander_;  // from the first add() on
   bool has_withheld_ = false;                   // a warning, and said so
