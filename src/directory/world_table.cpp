@@ -75,8 +75,11 @@ Result<> WorldTable::end(Index index, Duration time, const EndWorld& ended) {
   if (world == nullptr)
     return fail(PSET_BAD_ARGUMENT, "an entry ends the world {:?}, which does not run", name);
   const WorldState& last = world->state;
+  // Launchers agree on a failure at the next version's meeting, which then starts no rank.
+  const bool has_only_met = ended.world.version != Version() && ended.end.status != 0 &&
+                            !last.has_finished && last.finished.empty() && last.restarts > 0;
   world->state = {.set = last.set,
-                  .restarts = last.restarts,
+                  .restarts = last.restarts - (has_only_met ? 1 : 0),
                   .began_at = last.began_at,
                   .has_finished = last.has_finished};
   world->input.reset();

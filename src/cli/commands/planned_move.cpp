@@ -1,6 +1,7 @@
 #include "cli/commands/planned_move.hpp"
 
 #include <map>
+#include <set>
 #include <thread>
 
 #include "base/duration.hpp"
@@ -16,9 +17,17 @@ namespace {
 // Ranks work on from their commit until the move, and that work is lost.
 constexpr Duration kCheckpointPoll = std::chrono::milliseconds(5);
 
-// Drained nodes may be switched off at once, so one of its two copies must be elsewhere. It fits no
-// world in which a set has shrunk.
-bool outlives_in_memory(const Bitmap& drained, Observer& observer, const std::string& world) {
+bool is_wholly_on(const Bitmap& nodes, Observer& observer, const std::string& world) {
+  const ViewHandle view = observer.latest();
+  if (pset_view_version(view.get(), world.c_str()) == 0) return false;
+  return std::ranges::all_of(members_of(*set_in(*view, world)), [&](uint32_t member) {
+    return member != PSET_VACANT && nodes.test(NodeId(observer.describe(member).node));
+  });
+}
+
+// Drained nodes may be switched off at once, so one of a checkpoint's two copies must be elsewhere.
+// It fits no world in which a set has shrunk.
+bool outlives_in_memory(const Bitmap& drained, Observer& observer) {
   if (drained.count() != 1) return false;
   const ViewHandle view = observer.latest();
   const auto goes = [&](uint32_t member) {
@@ -28,8 +37,7 @@ bool outlives_in_memory(const Bitmap& drained, Observer& observer, const std::st
     const SetHandle set = set_in(*view, name);
     return set->set->repair == PSET_REPAIR_SHRINK && std::ranges::any_of(members_of(*set), goes);
   };
-  return std::ranges::none_of(names_in(*view), shrinks) &&
-         !std::ranges::all_of(members_of(*set_in(*view, world)), goes);
+  return std::ranges::none_of(names_in(*view), shrinks);
 }
 
 std::optional<int64_t> number_of(const std::optional<MemoryCheckpoint>& memory) {
@@ -40,7 +48,8 @@ std::optional<int64_t> number_of(const std::optional<MemoryCheckpoint>& memory) 
 // Waits for the commits of one world.
 class CommitWatch {
  public:
-  CommitWatch(const WorldRecord& first, Index applied) : since_(applied), seen_(first.in_memory) {}
+  CommitWatch(const WorldRecord& first, Index applied, bool is_one_of_many)
+      : since_(applied), seen_(first.in_memory), is_one_of_many_(is_one_of_many) {}
 
   // A commit that has come since the watch began, and that suits the move.
   std::optional<AfterCommit> look(const WorldRecord& world, const Bitmap& drained,
@@ -55,8 +64,10 @@ class CommitWatch {
     const std::optional<MemoryCheckpoint> last = std::exchange(seen_, world.in_memory);
     if (!seen_ || !number_of(seen_) || !seen_->follows(last)) return std::nullopt;
     // A commit with a `why` fits no next world.
-    if (seen_->why.empty() && outlives_in_memory(drained, observer, world.name()))
+    if (seen_->why.empty() && outlives_in_memory(drained, observer) &&
+        (is_one_of_many_ || !is_wholly_on(drained, observer, world.name()))) {
       return AfterCommit{seen_->world, true};
+    }
     if (!std::exchange(needs_disk_, true))
       progress("this move could lose a checkpoint in memory, so it waits for one on disk");
     return std::nullopt;
@@ -79,6 +90,7 @@ class CommitWatch {
  private:
   Index since_;
   std::optional<MemoryCheckpoint> seen_;
+  bool is_one_of_many_;
   SetName warned_;
   bool is_disk_behind_ = false;
   bool needs_disk_ = false;
@@ -125,6 +137,9 @@ void PlannedMove::make(const std::filesystem::path& dir, const Bitmap& drained,
 
   std::map<std::string, std::optional<CommitWatch>> watches;
   for (const std::string& name : names) watches[name];
+  // A small member has only the drained node, and the log does not show whether a spare took its
+  // second copy. So it moves at a commit in memory, and is safe from its next commit on.
+  std::set<std::string> moved;
   const auto is_done = [&](const std::string& name, std::optional<CommitWatch>& watch) {
     if (!watch) std::ignore = observer.latest();  // or an old commit could pass for the next
     const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{.world = name}));
@@ -132,10 +147,14 @@ void PlannedMove::make(const std::filesystem::path& dir, const Bitmap& drained,
     const WorldRecord& world = world_in(status, name);
     if (world.end && is_by_node) return true;
     if (world.end) throw Failure(PSET_CONFLICT, "{}", explain_end(world));
-    if (!watch) watch.emplace(world, status.applied);
+    if (!watch) watch.emplace(world, status.applied, is_by_node);
     if (const std::optional<AfterCommit> commit = watch->look(world, drained, observer)) {
       watch.reset();
-      return move(*commit);
+      if (moved.contains(name)) return true;
+      const bool may_be_only_copy = commit->in_memory && is_wholly_on(drained, observer, name);
+      if (!move(*commit)) return false;
+      if (may_be_only_copy) moved.insert(name);
+      return !may_be_only_copy;
     }
     watch->warn(daemon, world.state, warning);
     return false;
@@ -152,6 +171,13 @@ void PlannedMove::make(const std::filesystem::path& dir, const Bitmap& drained,
   if (!is_by_node)
     throw Failure(PSET_TIMED_OUT, "{} within {}; nothing changed", missing,
                   format_duration(timeout_));
+  for (const std::string& name : moved) {
+    if (!watches.contains(name)) continue;
+    throw Failure(PSET_TIMED_OUT,
+                  "{} has moved, but has committed no checkpoint since; the drained node may have "
+                  "the only copy of its last",
+                  name);
+  }
   const size_t gone = names.size() - watches.size();
   std::erase_if(names, [&](const std::string& name) { return !watches.contains(name); });
   throw Failure(PSET_TIMED_OUT, "{} by {} within {}; {}", missing, list_some(names),

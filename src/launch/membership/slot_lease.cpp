@@ -58,6 +58,9 @@ Lease WorldLease::read() {
   const Lease& lease = reading.lease;
   // A daemon that has moved to another address has a new seat, for whose lease nobody would wait.
   if (!has_ended_ && (lease.seat == seat_ || reading.last)) until_ = extend_lease(until_, reading);
+  // One entry may end the world and the job, and then no runner waits to hear of the former.
+  if (has_ended_ && reading.last && reading.view.all_meetings(set_->id.name) == meetings_)
+    until_ = kNever;
   if (slots_.empty()) until_ = {};
   // A daemon that has restarted may have yet to apply the entries before this world.
   return {until_, lease.index >= set_->index ? lease.clear_at : kNever, lease.index, lease.seat,
