@@ -19,9 +19,9 @@ BEGAN = r"kept: version (?P<version>\d+) with salt (?P<salt>\w+) " \
         r"begins from step (?P<step>\d+) of (?P<origin>\w+)"
 
 
-def build_model(compiler, folder):
-    program, libraries = folder / "kept", BIN.parent / "lib"
-    subprocess.run([compiler, "-O2", ROOT / "tests/mpi/kept.c", "-o", program,
+def build_model(compiler, folder, name="kept"):
+    program, libraries = folder / name, BIN.parent / "lib"
+    subprocess.run([compiler, "-O2", ROOT / f"tests/mpi/{name}.c", "-o", program, "-pthread",
                     f"-I{ROOT}/include", f"-L{libraries}", "-lpset", f"-Wl,-rpath,{libraries}"],
                    check=True, env=os.environ | {"OMPI_CC": "gcc", "MPICH_CC": "gcc"})
     return program

@@ -203,6 +203,19 @@ def test_a_retired_node_is_not_counted_as_drained(daemons):
         assert metrics()["pset_drained_nodes"] == drained
 
 
+def test_each_world_has_its_own_figures(daemons):
+    daemons.start(metrics=METRICS)
+    layout = daemons.cluster.layout('[[world]]\nname = "m"\ncopies = 2\nfirst = 0\ncount = 1\n')
+    assert daemons.pset("init", "--layout", layout).returncode == 0
+    daemons.cluster.start([
+        BIN / "pset", "launch", "--dir", daemons.folder / "a", "--slots=2", "--", "sh", "-c",
+        "case $PSET_SET@$PSET_RESTARTS in m.00@0) kill -9 $$;; m.01@0) exit 3;; esac; sleep 600"])
+    eventually(lambda: {name: value for name, value in metrics().items()
+                        if "world" in name and "time" not in name} == {
+        'pset_world_running{world="m.00"}': 1, 'pset_world_restarts_total{world="m.00"}': 1,
+        'pset_world_restarts_total{world="m.01"}': 0, 'pset_world_exit_status{world="m.01"}': 3})
+
+
 def test_a_wrong_key_is_named_at_both_ends(daemons):
     hosts = f"{FIRST},{SECOND}"
     daemons.start(hosts=hosts)
