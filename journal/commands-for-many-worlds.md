@@ -14,6 +14,19 @@ The Slurm script passes every earlier run's log, and not only the last, because 
 A log that can't be read gives a warning and no refusal: its worlds run again, which costs time, while a refusal would stop every later requeue.
 Failed worlds run again, since the cause may have gone with the nodes. A requeue that has nothing left to do ends with 0 at once.
 
+## A requeue at a time limit
+
+A job of one world ends with 75 if a rank exits so while all launchers have been signalled. Under real Slurm an ensemble ended with 1 instead, and was not requeued.
+A member may have just one launcher, so that rule would let one node's SIGTERM end the whole job, and it had been turned off.
+
+| Option | Verdict |
+| --- | --- |
+| End only that world with 75 | A preempted node would stop its members until a requeue, though spares were there. A short world would never end, and an earlier member's failure would hide the 75 |
+| The last launcher to leave asks for the end | It may have had no such rank. Signalled daemons also go as soon as no member is left, so the request could find no quorum |
+| Log the end, to take effect when no process is left | Chosen: `End::when_deserted`. The planner adds it to the entry of the last departure |
+
+The deferred end is never withdrawn. If the job goes on with spares and finishes, it has its own status. If all launchers go later for another reason, it gets 75, and a requeue is then the right answer too.
+
 ## A world that the job's end cuts off
 
 Such a world has no end of its own. Giving it the job's status would let `pset wait --world` exit with 0 after a plain `pset end`, and a script would then read a forecast that was never written.

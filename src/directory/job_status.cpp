@@ -15,6 +15,7 @@ void JobStatus::apply(const StatusChange& change) {
   if (!loss_) loss_ = change.loss;
   provisional_ = provisional_ || change.provisional;
   if (!conclusion_) conclusion_ = change.conclusion;
+  if (!deferred_) deferred_ = change.deferred;
   if (!caller_) caller_ = change.caller;
 }
 

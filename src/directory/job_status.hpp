@@ -42,7 +42,8 @@ struct StatusChange {
   std::optional<EndCaller> caller;  // of an end that lacks results, unless exits with 0 follow
   Runs finished;                    // as in Supervision
   Bitmap staked;                    // nodes without a stake, on which a spare gets a rank
-  PSET_FIELDS(stake, loss, exits, provisional, conclusion, caller, finished, staked)
+  std::optional<End> deferred;      // see End::when_deserted
+  PSET_FIELDS(stake, loss, exits, provisional, conclusion, caller, finished, staked, deferred)
 };
 
 class JobStatus {
@@ -71,6 +72,8 @@ class JobStatus {
   // Only of an end that was provisional: see Directory::concluded().
   [[nodiscard]] const std::optional<End>& conclusion() const { return conclusion_; }
   [[nodiscard]] const std::optional<EndCaller>& caller() const { return caller_; }
+  // The first End::when_deserted that was asked for.
+  [[nodiscard]] const std::optional<End>& deferred() const { return deferred_; }
 
  private:
   Bitmap awaited_;
@@ -83,10 +86,11 @@ class JobStatus {
   Epoch last_enlistment_;
   Bitmap outdated_;
   Bitmap flushing_;
+  std::optional<End> deferred_;
 
  public:
   PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_, caller_, supervised_,
-                  last_enlistment_, outdated_, flushing_)
+                  last_enlistment_, outdated_, flushing_, deferred_)
 };
 
 }  // namespace pset

@@ -103,7 +103,10 @@ struct End {
   // An end by exits was judged at this epoch. It fails with PSET_CONFLICT at any other, and never
   // cuts a provisional end short.
   std::optional<Epoch> only_at;
-  PSET_FIELDS(status, reason, by_program, only_at)
+  // The job gets this end only once it has no process left. All launchers of one world among many
+  // may be signalled while the others run on, so none of them can tell that the job's time is up.
+  bool when_deserted = false;
+  PSET_FIELDS(status, reason, by_program, only_at, when_deserted)
 };
 
 // What would be lost with a supervisor (see job_status.hpp), in rising order.

@@ -53,6 +53,8 @@ bool is_overtaken(const Request& request, const Supervision& word, const Directo
 Result<Change> plan_end(End end, const EndCaller& caller, const Directory& directory) {
   if (end.only_at && end.only_at != directory.view().epoch())
     return fail(PSET_CONFLICT, "the job's sets have changed since its exits were judged");
+  if (end.when_deserted && directory.live_count() != 0)
+    return Change{.status = {{.deferred = end}}};
   const JobStatus& status = directory.job_status();
   std::optional<End> loss = failure_of_a_world(directory);
   // The callers of pset_end go on to write their results, so their end stays provisional.
@@ -103,6 +105,13 @@ StatusChange plan_supervision(const Request& request, const Supervision& word,
     change.conclusion = loss ? first_failure(*loss, directory) : directory.ended();
   }
   return change;
+}
+
+std::optional<Change> plan_deferred_end(const Directory& directory) {
+  const std::optional<End>& end = directory.job_status().deferred();
+  if (!end || directory.ended() || directory.live_count() != 0) return std::nullopt;
+  Result<Change> change = plan_end(*end, {}, directory);
+  return change ? std::optional(*std::move(change)) : std::nullopt;
 }
 
 std::optional<End> end_after(const std::string& world, const Directory& directory) {

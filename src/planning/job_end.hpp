@@ -12,6 +12,10 @@ namespace pset {
 [[nodiscard]] StatusChange plan_supervision(const Request& request, const Supervision& word,
                                             const Directory& directory);
 
+// The change that gives the job its End::when_deserted, if that is due. It must come in the entry
+// in which the last process departs, since signalled daemons stay no longer.
+[[nodiscard]] std::optional<Change> plan_deferred_end(const Directory& directory);
+
 // The job's end, if the end that this world has just had calls for it.
 [[nodiscard]] std::optional<End> end_after(const std::string& world, const Directory& directory);
 

@@ -88,7 +88,7 @@ class Server {
   [[nodiscard]] bool bears_on_pending_status(const Request& request) const {
     const auto* end = std::get_if<End>(&request.action);
     return directory_.job_status().is_pending() &&
-           (end ? end->status != 0 && !end->by_program && !end->only_at
+           (end ? end->status != 0 && !end->by_program && !end->only_at && !end->when_deserted
                 : std::holds_alternative<Supervision>(request.action) ||
                       std::holds_alternative<MemoryCheckpoint>(request.action) ||
                       std::holds_alternative<FlushNote>(request.action) ||

@@ -167,7 +167,9 @@ void Replay::run(const std::function<void(const Event&)>& visit) {
     for (Change& change : JobLog::batch_of(*entry).changes) {
       // A conclusion is told as the deed of whoever ended the job.
       if (change.end) ended_by = {change.author, change.origin};
-      if (change.end) is_ended_by_launcher_ = follows_worlds_end || is_by_launchers(change);
+      if (change.end)
+        is_ended_by_launcher_ =
+            follows_worlds_end || is_by_launchers(change) || change.end->when_deserted;
       follows_worlds_end = is_by_launchers(change);
       if (conclusion_in(change)) std::tie(change.author, change.origin) = ended_by;
       time =

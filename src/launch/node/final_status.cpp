@@ -68,7 +68,9 @@ void tell_of_success(const World& own, const WorldState& logged) {
 }
 
 void ask_for_requeue(const Plan& plan) {
-  const End end{EX_TEMPFAIL, "a rank exited with 75 when all launchers were signalled"};
+  const End end{.status = EX_TEMPFAIL,
+                .reason = "a rank exited with 75 when all launchers were signalled",
+                .when_deserted = plan.many_worlds};
   const Result<admin::Status> ended = admin::call(plan.dir, admin::Submit{end});
   if (ended || ended.error().status == PSET_ENDED) return;
   write_all(

@@ -205,9 +205,7 @@ class Launcher {
   void leave_job(const Quit& quit) {
     if (quit.orderly) {
       for (const auto& runner : runners_) {
-        // One of many worlds may have had all its launchers signalled, while the others run on.
-        if (!quit.job_over && !plan_.many_worlds && runner->asks_for_requeue())
-          ask_for_requeue(plan_);
+        if (!quit.job_over && runner->asks_for_requeue()) ask_for_requeue(plan_);
       }
       const bool is_heard = pool_.leave();
       for (const auto& runner : runners_) runner->leave_world();

@@ -1,6 +1,8 @@
 """The commands for a job that declares worlds."""
 
+import os
 import re
+import signal
 import time
 
 import pytest
@@ -222,6 +224,23 @@ def test_a_later_run_leaves_out_the_worlds_that_have_finished(start):
     assert third.status() == 0 and "every world had finished" in third.output()
     wrong = start(layout, "--after", second.folder / "missing", running=[])
     assert wrong.status() == 2
+
+
+def test_ranks_that_exit_with_75_end_the_job_only_once_every_launcher_is_signalled(start):
+    job = start(members(3), "--spare-nodes=1")
+
+    def ask_to_leave(*nodes):
+        for node in nodes:
+            os.kill(job.world.launcher_pid(node), signal.SIGTERM)
+
+    for name in THREE[:2]:
+        job.order(name, "trap 'exit 75' TERM; touch $PSET_SET.ready")
+        job.expect((job.folder / f"{name}.ready").exists)
+    ask_to_leave(0)
+    job.await_attempt("m.00", attempt=1)
+    assert job.column("state") == ["running"] * 3
+    ask_to_leave(1, 2, 3)
+    assert job.status() == 75
 
 
 def test_a_job_of_one_world_answers_to_its_name(start_world):
