@@ -42,6 +42,8 @@ def submit():
         folder = Path(name)
         for layout, ranks in [("one.toml", "0"), ("three.toml", "0-2"), ("four.toml", "0-3")]:
             (folder / layout).write_text(f'[[set]]\nname = "coupled"\nranks = "{ranks}"\n')
+        (folder / "members.toml").write_text(
+            '[[world]]\nname = "m"\ncopies = 3\nfirst = 0\ncount = 2\n')
         yield lambda *words, **options: jobs.append(Job(folder, *words, **options)) or jobs[-1]
         for job in jobs:
             print(job.output())
