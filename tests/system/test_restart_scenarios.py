@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 
 import pytest
@@ -45,21 +46,36 @@ def test_commits_that_few_remember_are_waited_for(tmp_path):
     assert report["audit"]["versions_read_back"] == report["audit"]["versions_seen"]
 
 
+# The drill's checks that a shortage of CPU can fail, as docs/limits.md says.
+LIMITS_OF_SPEED = {"agreed_within_s", "catch_up", "max_elections", "max_refusals",
+                   "false_eviction", "evict_only_killed"}
+
+
+def play_starved(name, *flags, prefix=()):
+    """Returns the limits of speed that the run has missed. Every other check must hold."""
+    done = subprocess.run([*prefix, BIN / "pset-drill", "run", ROOT / f"scenarios/{name}.toml",
+                           *flags], capture_output=True, text=True, timeout=600)
+    missed = set(re.findall(r"^VIOLATION (\w+)", done.stdout, re.MULTILINE))
+    assert done.returncode == bool(missed), done.stdout + done.stderr
+    assert missed <= LIMITS_OF_SPEED, done.stdout
+    return missed
+
+
 @whole_machine
 @pytest.mark.xfail(reason="the coordinator gets no more of a core than each caller does",
-                   raises=subprocess.CalledProcessError, strict=False)
+                   match="it has missed .*agreed_within_s")
 def test_a_blackout_under_a_flood_ends_in_time():
-    scenario = ROOT / "scenarios/speed/flooded-blackout.toml"
-    subprocess.run([BIN / "pset-drill", "run", scenario], check=True, timeout=300)
+    """With 80 nodes on each core the limit is missed now and then, so this has five times that."""
+    one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
+    missed = play_starved("speed/flooded-blackout", "--nodes", "400", prefix=one_core)
+    assert not missed, f"it has missed {missed}"
 
 
 @whole_machine
-@pytest.mark.xfail(reason="on full cores, rounds and meetings take too long",
-                   raises=subprocess.CalledProcessError, strict=False)
 @pytest.mark.parametrize("name", ["scale/5000x12", "tail/disjoint-sets"])
-def test_a_job_that_fills_every_core_keeps_its_limits(name):
-    scenario = ROOT / f"scenarios/{name}.toml"
-    subprocess.run([BIN / "pset-drill", "run", scenario], check=True, timeout=600)
+def test_a_job_that_fills_every_core_gives_no_wrong_answer(name):
+    """Whether it also keeps its limits of speed depends on the machine."""
+    play_starved(name)
 
 
 @whole_machine
