@@ -262,7 +262,7 @@ void Crew::note_damage(Scratch::Damage damage) {
 }
 
 void Crew::tidy() {
-  for (const std::filesystem::path& folder : std::exchange(litter_, {})) scratch_.remove(folder);
+  remove_litter();
   if (present_ && present_->wire_up.speaks_pmi()) spoke_pmi_ = true;
   // Not before the ranks have had the cores for their own start.
   constexpr Duration kTimeToSettle = std::chrono::seconds(1);
@@ -272,6 +272,15 @@ void Crew::tidy() {
   } else {
     events_.emplace_back(Unfit{kit.error().message});
   }
+}
+
+void Crew::clear_up() {
+  if (const auto kit = std::exchange(next_, std::nullopt)) litter_.push_back(kit->folder);
+  remove_litter();
+}
+
+void Crew::remove_litter() {
+  for (const std::filesystem::path& folder : std::exchange(litter_, {})) scratch_.remove(folder);
 }
 
 Duration Crew::longest_wait(Time now) const {

@@ -71,6 +71,10 @@ class Crew {
   void note_damage(Scratch::Damage damage);
   // Does what can wait until nothing else is to be done: clears up, and readies the next world.
   void tidy();
+  // No rank will start any more, and the launcher stays: removes the folders that are left.
+  void clear_up();
+  // From start() until RanksGone.
+  [[nodiscard]] bool has_ranks() const { return present_.has_value(); }
   [[nodiscard]] Duration longest_wait(Time now) const;
 
  private:
@@ -122,6 +126,7 @@ class Crew {
   [[nodiscard]] Ranks make_ranks(Kit& kit, const World& world);
   [[nodiscard]] bool awaits_commit(const Ranks::Ended& ended, Time now) const;
   void report(const Ranks::Ended& ended, Time now);
+  void remove_litter();
   void start_next_rank(Time now);
   [[nodiscard]] Result<> start_rank(size_t position);
   void count_delay(Time now);

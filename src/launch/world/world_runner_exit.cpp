@@ -7,13 +7,19 @@
 namespace pset::launch {
 
 void WorldRunner::begin_exit(Quit quit) {
-  quit_ = quit;
   if (step_ != Step::kRunning) return;
+  quit_ = quit;
   step_ = Step::kSaving;
   stays_until_ = current_time() + plan_.policy.grace;
+  // Ranks that have outlived SIGKILL make the node leave, or their slots would be used again.
+  if (quits_alone_ && crew_.has_ranks()) {
+    quits_alone_ = false;
+    quit_ = {.status = 1};
+  }
   // A world that has ended by itself has brought its doubt to its last meeting.
   if (quits_alone_) {
     membership_->give_slots_back();
+    crew_.clear_up();
     step_ = Step::kSettling;
     return;
   }

@@ -122,10 +122,14 @@ def test_many_worlds_in_turn_leave_nothing_behind_in_a_launcher(start_world):
             start(job, name, "--wait=1m", ranks=6)
         assert await_end(job, names[-1]) == 0
 
+    in_memory, = (link.resolve() for link in job.cluster.node(1).iterdir()
+                  if link.is_symlink() and link.resolve().is_relative_to("/dev/shm"))
+
     def held():
         pid = job.world.launcher_pid(1)
         with open(f"/proc/{pid}/task/{pid}/children") as children:
-            return len(os.listdir(f"/proc/{pid}/fd")), len(children.read().split())
+            helpers = len(children.read().split())
+        return len(os.listdir(f"/proc/{pid}/fd")), helpers, len(list(os.walk(in_memory)))
 
     run(["first"])
     job.expect(lambda: held()[1] == 1)  # the shell that witnesses signals
