@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import time
 from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
@@ -28,12 +29,13 @@ class EnsembleJob(KeptJob):
     def start_members(self, program, count, steps, step_ms, spare_nodes):
         """With a `step_ms` of 0, they run straight to their ends."""
         self.names = [f"member.{copy:0{max(2, len(str(count - 1)))}}" for copy in range(count)]
+        began_ms = round(time.monotonic() * 1000)
         for seed, name in enumerate(self.names, 1):
             (self.folder / name).mkdir()
             (self.folder / name / "seed").write_text(f"{1000 * seed}\n")
             (self.folder / name / "shared").write_bytes(bytes(512))
             if step_ms:
-                (self.folder / name / "slow").touch()
+                (self.folder / name / "slow").write_text(f"{began_ms}\n")
         nodes = -(-count * WORLD_RANKS // SLOTS) + spare_nodes
         self.slots, self.layout = SLOTS, self.folder / "layout.toml"
         self.layout.write_text(f'[[world]]\nname = "member"\ncopies = {count}\n'

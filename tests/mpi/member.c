@@ -1,7 +1,8 @@
 /* One member of an ensemble, for --keep. Rank 0 reads a seed from its input. Each step mixes every
  * rank's words with all others', so the result shows any word that came from another member, rank
- * or step. While its folder has a file named `slow`, each step takes STEP_MS and is sealed, and the
- * last step waits. All members count their steps alike, so their checkpoints have equal numbers.
+ * or step. While its folder has a file named `slow`, which holds a time, a step is due every
+ * STEP_MS from then on. It seals each step that is not late. So all members seal the same numbers
+ * at once.
  *
  *   member BYTES STEPS STEP_MS
  *
@@ -121,6 +122,15 @@ static void take_step(void) {
   ++words[STEP];
 }
 
+/* 0 once the file has gone. */
+static uint64_t read_slow(void) {
+  char text[32];
+  FILE* file = fopen("slow", "r");
+  const uint64_t began_ms = file ? number_in(fgets(text, sizeof text, file)) : 0;
+  if (file) fclose(file);
+  return began_ms;
+}
+
 int main(int argc, char** argv) {
   if (argc != 4) return 2;
   setlinebuf(stdout);
@@ -138,12 +148,15 @@ int main(int argc, char** argv) {
   printf("member: version %" PRIu64 " begins on rank %" PRIu64 " from step %" PRIu64 "\n", version,
          rank, words[STEP]);
   const uint64_t steps = number_in(argv[2]);
-  for (int is_slow = 1; words[STEP] < steps;) {
-    is_slow = is_slow && sum(access("slow", F_OK) == 0) > 0;
-    if (!is_slow || words[STEP] + 1 < steps) take_step();
-    if (!is_slow) continue;
+  const uint64_t step_ms = number_in(argv[3]);
+  for (uint64_t began_ms = 1; words[STEP] < steps;) {
+    if (began_ms) began_ms = sum(rank == 0 ? read_slow() : 0);
+    require(!began_ms || words[STEP] + 1 < steps, "the storms have outlasted its steps");
+    take_step();
+    const int64_t early_ms = (int64_t)(began_ms + words[STEP] * step_ms - now_ms());
+    if (!began_ms || sum(early_ms < 0) > 0) continue;
+    usleep(1000 * early_ms);
     seal();
-    usleep(1000 * number_in(argv[3]));
   }
   const uint64_t result = sum(digest());
   if (rank == 0)
