@@ -21,7 +21,7 @@
 #include <unistd.h>
 
 enum { SEED, RANK, STEP, HEAD_WORDS };
-enum { LOOK_US = 10000, MAX_RANKS = 63 };
+enum { LOOK_US = 10000, MAX_RANKS = 31 };
 
 static uint64_t rank, version;
 static size_t count;
@@ -29,6 +29,7 @@ static uint64_t* words; /* the head, and then the state */
 static struct {
   _Atomic uint64_t newest; /* version that has started */
   _Atomic uint64_t ran_at_ms[MAX_RANKS];
+  _Atomic uint64_t ran_in[MAX_RANKS]; /* which version */
 } * shared;
 
 static void require(int condition, const char* otherwise) {
@@ -54,6 +55,7 @@ static uint64_t now_ms(void) {
 /* It has a thread of its own, since an old rank is usually blocked in MPI. */
 static void* look_for_successors(void* unused) {
   for (uint64_t now = now_ms(); shared->newest <= version; now = now_ms()) {
+    shared->ran_in[rank] = version;
     shared->ran_at_ms[rank] = now;
     usleep(LOOK_US);
   }
@@ -67,8 +69,9 @@ static void announce_start(void) {
   require(shared != MAP_FAILED && rank < MAX_RANKS, "it is not in its own folder");
   for (uint64_t seen = shared->newest; seen < version;)
     atomic_compare_exchange_weak(&shared->newest, &seen, version);
-  printf("member: rank %" PRIu64 " starts at %" PRIu64 " ms, and last ran at %" PRIu64 " ms\n",
-         rank, now_ms(), shared->ran_at_ms[rank]);
+  printf("member: rank %" PRIu64 " starts at %" PRIu64 " ms, and last ran at %" PRIu64
+         " ms in version %" PRIu64 "\n",
+         rank, now_ms(), shared->ran_at_ms[rank], shared->ran_in[rank]);
   pthread_t thread;
   require(pthread_create(&thread, NULL, look_for_successors, NULL) == 0, "no thread");
 }
