@@ -25,7 +25,7 @@ An ended world was first cut down to its status and counts. That was wrong for `
 | Fill each world by itself, and undo a fill that falls short | The picker would need an undo, and the 16 worlds of one lost node would each break into another idle node |
 | **Count first, then place as before** | Chosen. The smallest needs are admitted by arithmetic, and their places are then filled together, so a lost node's slots stay on one node |
 
-The third rule does not prefer nodes that a world already has. It can leave a spare in a short world only where a crash bar, or two needs that overlap, make the count too high.
+A world first takes spares on the nodes that it already has, since each further node is one more whose loss restarts it. The third rule can leave a spare in a short world only where a crash bar, or two needs that overlap, make the count too high.
 
 Whole fills are not enough without spares. A lost node leaves each of its 16 two-node worlds with one idle slot, though eight could run.
 So short worlds pool their slots (`planning/short_worlds.cpp`). A vacancy remembers whose rank it was, so a live slot can't simply be moved and leave one behind.

@@ -1,8 +1,6 @@
 #include "planning/repair.hpp"
 
 #include <algorithm>
-#include <map>
-#include <set>
 #include <tuple>
 #include <utility>
 
@@ -135,12 +133,51 @@ std::vector<Repair::Group> Repair::group_places(Duration wall_time) {
     ++groups[position].order.count;
     groups[position].formers.push_back(former);
   }
-  std::ranges::stable_sort(groups, std::greater(), [](const Group& group) {
+  std::ranges::stable_sort(groups, std::greater(), [&](const Group& group) {
     const Order& order = group.order;
-    return std::tuple(order.need.own_process, order.need.launch.has_value(),
+    // The places outside of worlds must not take the spares that have been counted for those.
+    const bool is_in_world = directory_.world_of(group.formers.front()) != nullptr;
+    return std::tuple(is_in_world, order.need.own_process, order.need.launch.has_value(),
                       order.need.family.has_value(), order.count);
   });
   return groups;
+}
+
+const std::set<NodeId>& Repair::nodes_with_room(const WorldRecord& world, const Need& need,
+                                                SparePicker& spares) {
+  const auto [place, fresh] = nodes_with_room_.try_emplace({world.name(), need});
+  std::set<NodeId>& nodes = place->second;
+  const SetPointer set = fresh ? directory_.view().find(world.name()) : nullptr;
+  if (!set) return nodes;
+  for (const Slot slot : set->members.slots()) {
+    const auto record = is_vacant(slot) ? std::nullopt : directory_.process(holder(slot));
+    if (record && record->live) nodes.insert(record->node);
+  }
+  std::erase_if(nodes, [&](NodeId node) { return !spares.can_meet(node, {{need}}); });
+  return nodes;
+}
+
+// Each further node is one more whose loss would restart the world.
+void Repair::fill_within_worlds(Group& group, SparePicker& spares) {
+  if (group.order.bar || group.order.need.own_process) return;
+  std::map<std::string_view, Group> parts;
+  for (const ProcessId former : group.formers) {
+    if (const WorldRecord* world = directory_.world_of(former))
+      parts.try_emplace(world->name(), Group{group.order}).first->second.formers.push_back(former);
+  }
+  for (auto& [name, part] : parts) {
+    part.order.count = part.formers.size();
+    const auto has_room = [&, &order = part.order](NodeId node) {
+      return spares.can_meet(node, {order});
+    };
+    const std::set<NodeId>& nodes =
+        nodes_with_room(*directory_.world_of(part.formers.front()), part.order.need, spares);
+    auto node = part.order.home ? nodes.find(*part.order.home) : nodes.end();
+    if (node == nodes.end() || !has_room(*node)) node = std::ranges::find_if(nodes, has_room);
+    if (node != nodes.end()) fill(part, *node, spares);
+  }
+  std::erase_if(group.formers, [&](ProcessId former) { return !is_vacant(fillings_.get(former)); });
+  group.order.count = group.formers.size();
 }
 
 // A node whose places differ in their needs has several groups. The first of them picks a node that
@@ -208,10 +245,10 @@ void Repair::mend(Damage damage) {
 Repair::Verdict Repair::run(SparePicker& spares, Duration wall_time) && {
   if (directory_.declares_worlds()) put_off_worlds_beyond(spares, wall_time);
   std::vector<Group> groups = group_places(wall_time);
-  // The places outside of worlds must not take the spares that have been counted for those.
-  std::stable_partition(groups.begin(), groups.end(), [&](const Group& group) {
-    return directory_.world_of(group.formers.front()) != nullptr;
-  });
+  if (directory_.declares_worlds()) {
+    for (Group& group : groups) fill_within_worlds(group, spares);
+    std::erase_if(groups, [](const Group& group) { return group.formers.empty(); });
+  }
   fill(groups, spares);
   for (Damage& damage : damage_) mend(std::move(damage));
   return std::move(verdict_);

@@ -1,7 +1,9 @@
 // Takes the dead out of every set, and gives their ranks, and vacant ones, to spares.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "directory/id_table.hpp"
@@ -47,6 +49,12 @@ class Repair {
   void put_off_worlds_beyond(SparePicker& spares, Duration wall_time);
   void note_chance(Duration wall_time);
   [[nodiscard]] std::vector<Group> group_places(Duration wall_time);
+  // Fills those places of the group for which their world has room on a node of its own, and takes
+  // them out of the group.
+  void fill_within_worlds(Group& group, SparePicker& spares);
+  // The world's nodes that had such a spare when this was first asked.
+  [[nodiscard]] const std::set<NodeId>& nodes_with_room(const WorldRecord& world, const Need& need,
+                                                        SparePicker& spares);
   void fill(const std::vector<Group>& groups, SparePicker& spares);
   void fill(const Group& group, std::optional<NodeId> node, SparePicker& spares);
   void seat_latecomers(const Group& group, SparePicker& spares);
@@ -60,6 +68,7 @@ class Repair {
   // A place is all the ranks that one process held in sets that replace.
   std::vector<ProcessId> formers_;  // who held the places
   IdTable<Slot> fillings_;          // 0 if there is no such place
+  std::map<std::pair<std::string_view, Need>, std::set<NodeId>> nodes_with_room_;
   Verdict verdict_;
 };
 

@@ -37,6 +37,8 @@ class SparePicker {
                                             std::optional<NodeId> wished = std::nullopt);
   // How many spares meet the need, if none has been taken yet.
   [[nodiscard]] size_t count(const Need& need);
+  // Whether the node could meet all of these orders, and no other node is less doubtful.
+  [[nodiscard]] bool can_meet(NodeId node, const std::vector<Order>& orders);
   // The best node that could meet all of these orders, which have one home. It takes nothing.
   [[nodiscard]] std::optional<NodeId> node_for_all(const std::vector<Order>& orders);
   // Takes a given spare. False if it has been taken.
@@ -71,7 +73,6 @@ class SparePicker {
   [[nodiscard]] NodeId node_of(ProcessId spare) const;
   [[nodiscard]] bool is_idle(NodeId node) const;
   [[nodiscard]] bool wants_idle_node(std::optional<NodeId> home, size_t count) const;
-  [[nodiscard]] bool can_meet(NodeId node, const std::vector<Order>& orders);
   [[nodiscard]] std::optional<NodeId> choose(const Market& market, const Order& order, size_t count,
                                              std::optional<NodeId> wished) const;
 

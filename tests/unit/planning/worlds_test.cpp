@@ -139,6 +139,15 @@ TEST(Worlds, AreFilledWhollyAndTheSmallestNeedFirst) {
   EXPECT_TRUE(job.record("c").state.current);
 }
 
+TEST(Worlds, AreFilledOnTheirOwnNodesFirstAndOtherwiseTogetherOnAnIdleOne) {
+  Ensemble job(R"(world = [{name = "a", ranks = "0,3"}, {name = "b", ranks = "1"},
+                           {name = "c", ranks = "2"}])",
+               11, 3);
+  job.lose(0);
+  EXPECT_EQ(job.show("a"), "a@2: 5 4");
+  EXPECT_EQ(job.show("b") + ", " + job.show("c"), "b@2: 10, c@2: 11");
+}
+
 TEST(Worlds, ThatAreShortWaitForTheNextToFinishAndStallTheJobOnlyIfAllAre) {
   Ensemble job(kShared, 6, 2);
   job.lose(0);
