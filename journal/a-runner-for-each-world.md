@@ -31,6 +31,17 @@ The job's status waits for every launcher's report, but a world's is final at on
 
 The end deletes the world's set, and the launcher may see that before it hears of the end. It then leaves the ranks what remains of their lease. If the notice says that theirs was the last attempt, they need no lease for their grace.
 
+## What it costs
+
+These are times until the first barrier of a world of two MPICH ranks, on six cores of a machine whose load was over 100.
+
+| Fault | Alone in its job | One of many |
+| --- | --- | --- |
+| A rank is killed (median of 10; 12 worlds on 3 nodes) | 61 ms | 52 ms |
+| Its node's daemon and launcher are killed (4 runs; 5 worlds on 5 nodes) | 0.82 to 0.85 s | 0.77 to 0.96 s |
+
+An idle launcher took 0.43% of a core with one world, and 0.76% with four.
+
 ## What failed
 
 A swap gives a world's slots back as spares, and each node that the world came to made a new runner with a new `--retry-for`. In a test, a member that always exited with 8 moved every 3 s until it had tried every node.

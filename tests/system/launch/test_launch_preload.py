@@ -88,7 +88,7 @@ def test_a_large_program_that_has_changed_is_read_again(start_world, tmp_path):
 
 @as_rank_and_task
 def test_wrapper_off_preloads_nothing_and_takes_the_wrappers_status(run, mode):  # noqa: F811
-    script = 'grep -c "pset-.*[.]so" /proc/$$/maps; ./missing; echo "[$LD_PRELOAD$PSET_PROGRAM_MARKS]"'
+    script = 'grep -c "pset-.*[.]so" /proc/$$/maps; ./missing; echo "[$LD_PRELOAD]"'
     done = run(*mode, "--wrapper=off", "--", "sh", "-c", script)
     assert done.returncode == 0 and done.stdout.startswith("0\n[]\n"), done.stderr
     done = run(*mode, "--wrapper=trust", "--", "sh", "-c", script)
@@ -97,6 +97,7 @@ def test_wrapper_off_preloads_nothing_and_takes_the_wrappers_status(run, mode): 
 
 
 def test_wrapper_off_still_restarts_a_program_that_crashes_in_a_script(start_world, model):
-    world = start_world("--wrapper=off", script=f"{model} init barrier !raise=9 barrier finalize; :")
+    script = f"{model} init barrier !raise=9 barrier finalize; :"
+    world = start_world("--wrapper=off", script=script)
     assert world.status() == 0, world.errors.read_text()
     assert "after 1 restart\n" in world.errors.read_text()

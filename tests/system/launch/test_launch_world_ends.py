@@ -43,7 +43,8 @@ def end_job(job):
 @pytest.mark.parametrize("failure, status", [
     ("exit 3", 3), ("kill -SEGV $$", 139), ("exec ./missing", 127)])
 def test_a_member_that_always_fails_ends_alone_and_uses_up_no_spare(start_world, failure, status):
-    script = f"[ $PSET_SET = m.02 ] && {{ until [ -e go ]; do sleep 0.05; done; {failure}; }}\n{RANK}"
+    fate = f"until [ -e go ]; do sleep 0.05; done; {failure}"
+    script = f"[ $PSET_SET = m.02 ] && {{ {fate}; }}\n{RANK}"
     job = Ensemble(start_world("--trust-wrapper", "--bind=none", "--spare-nodes=1",
                                layout=members(6), script=script))
     others = ["m.00", "m.01", "m.03", "m.04", "m.05"]

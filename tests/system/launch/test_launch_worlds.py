@@ -1,4 +1,4 @@
-"""One launcher runs several worlds side by side, and a fault restarts only those that it touches."""
+"""One launcher runs several worlds, and a fault restarts only those that it touches."""
 
 import os
 import signal
@@ -60,8 +60,8 @@ def test_a_crash_restarts_only_its_own_mpi_world(start_world, model):
 
 
 def test_sixteen_mpi_worlds_start_on_one_node(start_world, model):
-    job = Ensemble(start_world("--nodes=1", "--bind=none", layout=members(16),
-                               program=[model, "init", "barrier", "say=up", "await=stop", "finalize"]))
+    program = [model, "init", "barrier", "say=up", "await=stop", "finalize"]
+    job = Ensemble(start_world("--nodes=1", "--bind=none", layout=members(16), program=program))
     job.expect(lambda: job.output().count("up") == 32)
     assert job.column("restarts") == [0] * 16
     job.write("stop", "")
