@@ -9,7 +9,7 @@ std::string Slowness::describe() const {
     case Cause::kHypervisor:
       return fmt::format("a rank loses {}% of its time to the hypervisor", percent);
     case Cause::kStops:
-      return fmt::format("a rank is stopped for {}% of its time", percent);
+      return fmt::format("a rank is often stopped, and is idle for {}% of its time", percent);
     case Cause::kSlowCores:
       return fmt::format("its cores take {}% longer for the same work", percent);
     case Cause::kNone:
