@@ -112,12 +112,16 @@ std::string table_of_worlds(const Json& rows) {
   return table(cells, keys);
 }
 
-std::string count_by_state(const Json& rows) {
+std::string count_by_state(const Json& rows, std::string_view named_state) {
   std::vector<std::string> counts;
   for (const char* state : kPhases) {
-    const auto count = std::count_if(rows.begin(), rows.end(),
-                                     [&](const Json& row) { return row["state"] == state; });
-    if (count > 0) counts.push_back(fmt::format("{} {}", count, state));
+    std::vector<std::string> names;
+    for (const Json& row : rows) {
+      if (row["state"] == state) names.push_back(row["name"]);
+    }
+    if (names.empty()) continue;
+    counts.push_back(fmt::format("{} {}", names.size(), state));
+    if (state == named_state) counts.back() += fmt::format(" ({})", list_some(names));
   }
   return counts.empty() ? "none yet" : fmt::format("{}", fmt::join(counts, ", "));
 }

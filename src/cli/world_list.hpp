@@ -54,8 +54,8 @@ struct WorldPlace {
                                   bool job_has_ended, const std::optional<End>& job);
 // The column of nodes is there if the rows have that key.
 [[nodiscard]] std::string table_of_worlds(const Json& rows);
-// "46 running, 3 short, 1 failed".
-[[nodiscard]] std::string count_by_state(const Json& rows);
+// "46 running, 3 short, 1 failed". Some of the worlds in `named_state` follow its count.
+[[nodiscard]] std::string count_by_state(const Json& rows, std::string_view named_state = "");
 // The whole seconds since that time in the log.
 [[nodiscard]] int64_t seconds_since(Duration time);
 // "1:02:03".

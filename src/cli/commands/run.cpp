@@ -112,7 +112,7 @@ class Supervisor {
     } catch (const Interrupted&) {
       progress("stopping what is left of the job");
     }
-    if (init_.layout.declares_worlds()) tell_of_failed_worlds(state_);
+    if (init_.layout.declares_worlds()) tell_of_worlds(state_);
     return end;
   }
 

@@ -124,9 +124,10 @@ WorldRecord choose_world(const Daemon& daemon, const std::string& name) {
   if (!name.empty()) return world_in(status, name);
   std::erase_if(status.worlds, [](const WorldRecord& world) { return world.end.has_value(); });
   if (status.worlds.size() == 1) return status.worlds[0];
-  throw Failure(PSET_BAD_ARGUMENT, "{} not ended, so name the one that you mean; see pset worlds",
-                status.worlds.empty() ? "there is no world that has"
-                                      : counted(status.worlds.size(), "world") + " have");
+  if (status.worlds.empty()) throw Failure(PSET_CONFLICT, "no world is running");
+  throw Failure(PSET_BAD_ARGUMENT,
+                "{} worlds have not ended, so name the one that you mean; see pset worlds",
+                status.worlds.size());
 }
 
 void add_world(Commands& commands) {

@@ -103,16 +103,9 @@ int list_worlds(const Context& context, const Names& names) {
 
 }  // namespace
 
-Json logged_worlds(const std::filesystem::path& dir) { return worlds_in_log(dir, {}); }
-
-void tell_of_failed_worlds(const std::filesystem::path& dir) try {
-  const Json rows = logged_worlds(dir);
-  std::vector<std::string> failed;
-  for (const Json& row : rows) {
-    if (row["state"] == "failed") failed.push_back(row["name"]);
-  }
-  progress(fmt::format("{}: {}{}", counted(rows.size(), "world"), count_by_state(rows),
-                       failed.empty() ? "" : fmt::format(" ({})", list_some(failed))));
+void tell_of_worlds(const std::filesystem::path& dir) try {
+  const Json rows = worlds_in_log(dir, {});
+  progress(fmt::format("{}: {}", counted(rows.size(), "world"), count_by_state(rows, "failed")));
 } catch (const Failure& failure) {
   progress(failure.what());  // the job's status stands without this line
 }

@@ -96,6 +96,7 @@ def test_restart_signal_and_end_touch_only_the_named_world(start):
     assert job.column("restarts") == [0, 1, 0]
     job.json("end")
     assert job.status() == 5
+    assert "3 worlds: 1 failed (m.00), 2 stopped" in job.errors()
     assert job.column("state") == ["failed", "stopped", "stopped"]
     assert job.wait("m.01") == 5
 
