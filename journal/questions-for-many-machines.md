@@ -1,4 +1,4 @@
-# Three questions that one machine can't answer
+# Questions that one machine can't answer
 
 Each was written here before any machine was borrowed, and rehearsed in network namespaces.
 
@@ -57,3 +57,15 @@ At peak they need about 64 cores for the load alone. With 20 daemons on a core, 
 **Yes,** in one run of the three failures and one of a total stop ([figures](../docs/real-machines.md#10000-nodes)). It took 63 core-hours on 128 machines of four cores.
 The target of 1.5 times the smaller job's repair is not settled: the scenario has one plain crash, which took 241 ms against 117, 120, 375 and 388. Whether a stalled node falls into a repair
 probably decides more than the size does. The machine that I watched was only a quarter busy, so half the cores would have done. The blackout was the drill's, so no unsynced write was dropped.
+
+## At peak, does a crash take at most half of the better peer's time?
+
+The last run on 128 machines had 0.56 of ZooKeeper's median and 1.07 of its worst time, and two of its ten silent nodes took over 5 s. Since then the daemon's rounds have changed, and so has the drill's way to silence a node.
+One machine can't tell what that did: there 2,500 daemons share 32 cores and one disk, and loopback has no round trip. The run is `bench/run --machines` with 2,500 nodes of 16 at peak,
+and `machines/loaded.toml`, which now has 30 silent nodes. It takes the same 128 machines, since half as many cores starved both builds, and only the same rig compares with the last run.
+
+## Does a real MPI world of 20,480 ranks come through faults with default settings?
+
+Real MPI has run with 4,096 ranks at most, and only with a node timeout of 2 s. A 32-core machine carries about 2,000 real ranks, and phantoms start none. The questions are whether `bench/ring` comes through
+a killed rank, a lost machine and the coordinator's loss, whether its new ranks reach `main` within 2.5 s of each, and where the time to the first collective goes. Then the same ranks run as 80 worlds of 256.
+With 16 ranks on a core, as before, that takes 160 machines of eight cores, each one node of 128 slots, and a few spare ones.
