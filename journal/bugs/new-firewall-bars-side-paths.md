@@ -11,6 +11,6 @@
 - **Rejected.** Fresher proofs only narrow the window: one for each Beat would cost an idle node 90 connections a second.
   Writing to the held connection with every probe would use up TCP's first ten segments during the outage. So it is written to only in the sample that can complete the verdict.
 - **Cost.** A descriptor at each end of each side path, about 18 in a daemon. A lost node answers neither way, so its verdict comes as before.
-- **Tests.** `SidePaths.AFlapJustAfterAFirewallHasBarredTheSidePathsEvictsNobody`, which was the expected failure, `OneLink.AFlapJustAfterAFirewallHasBarredIpv6EvictsNobody`,
+- **Tests.** `SidePaths.AFlapJustAfterAFirewallHasBarredTheSidePathsEvictsNobody`, which was the expected failure, `OneSubnet.AFlapJustAfterAFirewallHasBarredIpv6EvictsNobody`,
   and on real kernels `test_a_kernel_answers_aside_past_a_firewall_that_has_just_begun`.
 - **Left.** If open IPv6 connections are cut, and the daemon is paused or its broadcasts are dropped too, no packet leaves the node. Only a wait for every lost node could cover that.

@@ -8,5 +8,7 @@
   Taking any answer on a side path for life would give the process timeout to a node whose IPv4 is gone for good.
 - **Not built.** The notice mends no path, so processes hear `OUT_OF_TOUCH` in a series of over 2.9 s. Links over the link-local address would mend it for the daemons, but not for MPI.
   Copies in datagrams can't do it, since a flap ends the links whose bytes they repeat.
-- **Tests.** `OneLink.ALongSeriesOfInstantFlapsEvictsNobody`, `OneLink.ANodeWhoseFlapsNeverLetAPacketOutGoesInTheEnd`, and `test_quick_flaps_that_let_no_unicast_out_evict_nobody`, which failed before.
+- **Measured.** `bench/world/flaps series --slots 1` evicted in 0 of 48 series, half of them with `--network racks`, on three cores of a busy machine.
+  `bench/world/lost-node` ran in turn with the build before, six losses of each kind: the meeting came after 600 to 689 ms before, and after 611 to 715 now. The phase of the Beat spreads it by 100 ms.
+- **Tests.** `OneSubnet.ALongSeriesOfInstantFlapsEvictsNobody`, `OneSubnet.ANodeWhoseFlapsNeverLetAPacketOutGoesInTheEnd`, and `test_quick_flaps_that_let_no_unicast_out_evict_nobody`, which failed before.
 - **Left.** A node that is alone behind its gateway, or has its address on `lo`, has nobody to tell.

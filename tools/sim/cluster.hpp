@@ -27,6 +27,7 @@ struct Shape {
   bool has_arp = true;
   uint32_t nodes_per_link = 0;       // so many machines in a row share a link; 0: none do
   uint32_t no_link_local_every = 0;  // the last of so many in a row has no IPv6; 0: all have
+  bool has_broadcasts = false;       // links pass them, and so notices of flaps
   bool shares_rosters = false;       // or else memory grows with the square of the nodes
   size_t quiet_work = Pace::kQuietWork;
   bool leases = true;  // processes count as launchers' slots, whose leases are awaited and checked

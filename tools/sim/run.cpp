@@ -49,6 +49,7 @@ Shape draw_shape(uint64_t seed, const RunOptions& options) {
   shape.has_arp = random.chance(0.9);
   shape.nodes_per_link = random.pick<uint32_t>({0, 3, 5, kMaxNodes, kMaxNodes, kMaxNodes});
   shape.no_link_local_every = random.pick({0, 0, 0, 3});
+  shape.has_broadcasts = shape.nodes % 2 == 0;  // or else side paths must do without notices
   shape.quiet_work = random.pick<size_t>({0, 1, Pace::kQuietWork});
   shape.leases = random.chance(0.85);
   if (shape.nodes >= kLargeJob) {

@@ -96,7 +96,7 @@ void SidePaths::flap(Duration length) {
 }
 
 void SidePaths::summon(Machine peer) {
-  if (!cluster_.shape().has_arp || !shares_link(peer)) return;
+  if (!cluster_.shape().has_arp || !cluster_.shape().has_broadcasts || !shares_link(peer)) return;
   Daemon& other = cluster_.daemon(peer);
   if (cluster_.timeline().now() >= other.side_paths().returns_at_ + kArpRetry) return;
   if (const auto delay = cluster_.network().delay(self_, peer)) {

@@ -49,13 +49,26 @@ class SidePathJob {
 // The parameters are the job's size, and whether the victim is the coordinator or a leaf.
 class OneLink : public testing::TestWithParam<std::tuple<uint32_t, bool>> {
  protected:
+  explicit OneLink(bool has_broadcasts = false)
+      : job({.nodes = std::get<uint32_t>(GetParam()),
+             .nodes_per_link = kMaxNodes,
+             .has_broadcasts = has_broadcasts}) {}
+
   Machine victim() {
     return std::get<bool>(GetParam()) ? job.stage.coordinator() : job.stage.leaves().at(0);
   }
 
-  SidePathJob job{{.nodes = std::get<uint32_t>(GetParam()), .nodes_per_link = kMaxNodes}};
+  SidePathJob job;
 };
 INSTANTIATE_TEST_SUITE_P(Jobs, OneLink,
+                         testing::Combine(testing::Values(3, 4, 9, 40), testing::Bool()));
+
+// Notices of flaps would hide a fault in the side paths, so only these tests have them.
+class OneSubnet : public OneLink {
+ protected:
+  OneSubnet() : OneLink(true) {}
+};
+INSTANTIATE_TEST_SUITE_P(Jobs, OneSubnet,
                          testing::Combine(testing::Values(3, 4, 9, 40), testing::Bool()));
 
 TEST_P(OneLink, ALostNodeGoesAfterTheRideThrough) {
@@ -114,7 +127,7 @@ TEST_P(OneLink, QuickFlapsThatKeepPuttingArpsRetryOffEvictNobody) {
 }
 
 // No witness can see these flaps, and together they outlast the process timeout.
-TEST_P(OneLink, ALongSeriesOfInstantFlapsEvictsNobody) {
+TEST_P(OneSubnet, ALongSeriesOfInstantFlapsEvictsNobody) {
   const Machine node = victim();
   for (int flap = 0; flap < 15; ++flap) {
     job.flap(node, 1ms);
@@ -124,7 +137,7 @@ TEST_P(OneLink, ALongSeriesOfInstantFlapsEvictsNobody) {
   EXPECT_TRUE(job.is_in(node));
 }
 
-TEST_P(OneLink, ANodeWhoseFlapsNeverLetAPacketOutGoesInTheEnd) {
+TEST_P(OneSubnet, ANodeWhoseFlapsNeverLetAPacketOutGoesInTheEnd) {
   const Machine node = victim();
   job.stage.population.excuse(node);
   for (int flap = 0; flap < 30; ++flap) {
@@ -134,7 +147,7 @@ TEST_P(OneLink, ANodeWhoseFlapsNeverLetAPacketOutGoesInTheEnd) {
   EXPECT_FALSE(job.is_in(node));
 }
 
-TEST_P(OneLink, AFlapJustAfterAFirewallHasBarredIpv6EvictsNobody) {
+TEST_P(OneSubnet, AFlapJustAfterAFirewallHasBarredIpv6EvictsNobody) {
   const Machine node = victim();
   job.stage.daemon(node).side_paths().bar_ipv6();
   job.flap(node);
@@ -154,6 +167,13 @@ TEST(SidePaths, AFlapJustAfterAFirewallHasBarredTheSidePathsEvictsNobody) {
   stage.run_for(1s);
   stage.daemon(node).resume();
   stage.run_for(3s);
+}
+
+TEST_P(OneSubnet, ANodeThatIsLostJustAfterAFlapGoesAfterTheRideThrough) {
+  const Machine node = victim();
+  job.stage.cluster.flap(node, 1ms, {}, {});
+  job.stage.run_for(600ms);
+  EXPECT_LT(job.lose(node), kQuickVerdict);
 }
 
 TEST_P(OneLink, ANodeThatOnlyItsSidePathsReachGoesAfterTheArpWait) {
