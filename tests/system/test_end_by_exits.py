@@ -101,7 +101,8 @@ def test_a_worker_that_waits_for_a_finished_rank_is_a_stall(job, call):
 LOSES_A_RANK = "me = pset.attach(); me.rebuild('world')\nif me.id == 1: sys.exit(0)\n"
 
 
-@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@" || exit', "sh"]], ids=["bare", "wrapped"])
+@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@" || exit', "sh"]],
+                         ids=["bare", "wrapped"])
 def test_pset_run_ends_a_job_whose_members_all_sleep_until_a_repair(job, wrapper):
     run = job.run(TWO, "--patience=1s", "--", *wrapper,
                   *python(LOSES_A_RANK + "while True: me.wait()"))

@@ -1,7 +1,7 @@
 """Verdicts that waive the ARP wait, on the kernel's real neighbour tables.
 
-The ARP wait is mostly an hour here. So a node that is evicted was judged without it, however slow the
-machine is."""
+The ARP wait is mostly an hour here. So a node that is evicted was judged without it, however
+slow the machine is."""
 
 import signal
 import subprocess

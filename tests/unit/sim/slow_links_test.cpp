@@ -269,9 +269,7 @@ TEST(SlowLinks, ADaemonKeepsItsProcessWhileABacklogOfLongEntriesComes) {
   fetch_a_backlog_of_long_entries(false);
 }
 
-TEST(SlowLinks, ABacklogThatGrowsCostsNoProcess) {
-  fetch_a_backlog_of_long_entries(true);
-}
+TEST(SlowLinks, ABacklogThatGrowsCostsNoProcess) { fetch_a_backlog_of_long_entries(true); }
 
 // Until the queue first delivers, the next test's run looks just the same.
 TEST(SlowLinks, ANodeWhoseWayInHasAQueueOfSecondsKeepsItsProcess) {
