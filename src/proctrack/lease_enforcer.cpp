@@ -154,6 +154,9 @@ void LeaseGuard::note_stop(pid_t warden) {
 }
 
 void LeaseGuard::resume(pid_t warden) {
+  std::erase_if(settled_, [](pid_t pid) { return !stop_of(pid).value_or(Stop()).is_repeated; });
+  // If the new fuse has blown already, those pending stops may be ours. Its SIGCHLD brings us back.
+  if (fuse_.is_blown()) return settled_.clear();
   const bool asked = permit_.take_ask();
   if (!std::exchange(stopped_, false) && !asked) return;
   std::map<pid_t, uint64_t> left_alone = std::exchange(stopped_by_others_, {});
@@ -163,7 +166,7 @@ void LeaseGuard::resume(pid_t warden) {
     return asked || !stop || stop->switches != one.second;
   });
   for (const pid_t pid : std::exchange(settled_, {})) {
-    if (!asked && stop_of(pid).value_or(Stop()).is_repeated) left_alone.try_emplace(pid);
+    if (!asked) left_alone.try_emplace(pid);
   }
   if (left_alone.empty()) fuse_.continue_groups();
   for (const pid_t pid : family_of(warden)) {

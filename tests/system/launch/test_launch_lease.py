@@ -131,6 +131,36 @@ def test_a_stop_that_comes_during_psets_own_outlasts_it(start_world):
     assert is_stopped(theirs)
 
 
+def test_a_fuse_that_blows_as_the_lease_returns_leaves_no_rank_frozen(start_world):
+    world = start_world(script=QUIET_RANK)
+    rank = world.ranks()[5]["pid"]
+    backstop = int(stat_fields(stat_fields(rank)[1])[1])
+    world.cluster.json("hold")
+    os.kill(world.launcher_pid(2), signal.SIGSTOP)
+    eventually(lambda: is_stopped(rank))
+    sweeps = sleeps_of(backstop)
+    eventually(lambda: sleeps_of(backstop) > sweeps + 5)
+
+    def trace(act, data=0):
+        return ctypes.CDLL(None).ptrace(act, backstop, None, ctypes.c_long(data))
+
+    seize, go_on, read_event, detach, at_fork, any_child = 0x4206, 7, 0x4201, 17, 2, 0x40000000
+    if trace(seize, at_fork) != 0:
+        pytest.skip("it needs the right to trace other processes")
+    os.kill(world.launcher_pid(2), signal.SIGCONT)
+    while os.waitpid(backstop, any_child)[1] >> 16 != 1:  # until it lights a new fuse
+        trace(go_on)
+    # Its timer would do this, if both processes were starved of a core.
+    fuse = ctypes.c_ulong()
+    trace(read_event, ctypes.addressof(fuse))
+    os.kill(fuse.value, signal.SIGKILL)
+    while os.WIFSTOPPED(os.waitpid(fuse.value, any_child)[1]):
+        pass
+    trace(detach)
+    eventually(lambda: not is_stopped(rank))
+    assert is_running(rank) and "frozen" not in world.log()
+
+
 @pytest.mark.xfail(reason="the fuse's own SIGSTOP hides it", match="Error: it was continued")
 def test_a_stop_that_comes_while_the_fuse_holds_a_rank_outlasts_that(start_world):
     world = start_world(script=QUIET_RANK)
