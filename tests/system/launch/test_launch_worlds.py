@@ -1,6 +1,7 @@
 """One launcher runs several worlds, and a fault restarts only those that it touches."""
 
 import os
+import re
 import signal
 
 import pytest
@@ -116,19 +117,34 @@ def test_a_worlds_keys_win_over_the_flags(start):
     job.let_exit("m.00", status=9)
     job.let_exit("m.01", "plain", status=8)
     assert job.status() in (8, 9)
-    starts = [job.output().count(f"{name}/0 runs") for name in ("m.00", "m.01", "plain")]
+    # The first rank to exit may have the other killed before that has printed.
+    starts = [len(set(re.findall(rf"{name}/. runs, attempt (\d+)", job.output())))
+              for name in ("m.00", "m.01", "plain")]
     assert starts == [2, 1, 4], job.errors()
 
 
 def test_a_neighbours_output_hides_no_hang(start_world):
-    layout = members(2, count=1, keys='progress_limit = "1s"\nmax_crashes = 1')
+    keys = 'progress_limit = "1s"\nmax_crashes = 1\n[[world]]\nname = "talker"\nranks = "1"'
+    layout = members(1, count=1, keys=keys)
     script = "[ $PSET_SET = m.00 ] && exec sleep 600; until [ -e stop ]; do echo; sleep 0.05; done"
     job = Ensemble(start_world("--nodes=1", "--progress-limit=1h", "--progress-output",
                                layout=layout, script=script))
     job.expect(lambda: "m.00: the world has ended with status 124" in job.errors())
-    assert job.rows()["m.01"]["state"] == "running"
+    assert job.rows()["talker"]["state"] == "running"
     job.write("stop", "")
     assert job.status() == 124
+
+
+def test_out_of_touch_only_the_world_that_has_locked_a_file_is_killed(start_world):
+    script = """[ $PSET_SET = m.05 ] && exec 9>lock && flock 9
+                echo $$ >$PSET_SET.pid; echo up; exec sleep 600"""
+    job = Ensemble(start_world("--bind=none", "--retry-for=2s", layout=members(6, count=1),
+                               script=script))
+    job.expect(lambda: job.output().count("up") == 6)
+    neighbour, holder = (int((job.folder / f"m.0{copy}.pid").read_text()) for copy in (4, 5))
+    job.cluster.kill_daemon(2)
+    job.expect(lambda: not is_running(holder) and "m.05: killing" in job.errors())
+    assert is_running(neighbour) and "m.04: killing" not in job.errors()
 
 
 def test_a_service_and_a_post_processor_run_beside_wrapped_mpi_members(start_world, model):
