@@ -21,7 +21,8 @@ Memory is the node's. A copy is taken only if it leaves room for the next files 
 guests on a node as it has ranks there, not as the node has slots.
 
 A world of one node used to copy to the first spare. With many such worlds that spare would get every copy, so each node now begins its search
-half way round the roster, among all launchers.
+half way round the roster, among all launchers. Such a buddy can be lost with no restart of the world, so the world offers its last checkpoint again
+in each new epoch. A buddy that has it says so, and nothing is sent.
 
 ## A world's last flush
 

@@ -156,6 +156,7 @@ void Runner::on(const Drop& drop) {
 
 void Runner::on(const StartRanks& start) {
   store_.note_started(set_.version);
+  if (machine_.neighbours().empty()) threads_.spawn([this] { watch_spare_buddy(); });
   threads_.spawn([=, this] {
     Result<> made = make_homes(start.last);
     if (made && !start.last) made = restore_from_disk();

@@ -98,6 +98,7 @@ class Runner {
   void serve_rank(Descriptor socket);
   [[nodiscard]] Result<> make_homes(std::optional<CheckpointId> last) const;
   void watch_homes() const;
+  void watch_spare_buddy();
   void watch_neighbour(Address peer);
   void hold_leaver(const seal::Request& request);
   [[nodiscard]] Result<Link> call(Address peer, const Request& request) const;

@@ -114,6 +114,22 @@ Result<Checksum> Runner::put(const Copy& copy, std::optional<Checksum> known) {
   }));
 }
 
+// A buddy outside the world can be lost with no restart, which would have made the copies again.
+void Runner::watch_spare_buddy() {
+  constexpr int kPausesBetweenLooks = 10;
+  std::vector<uint32_t> ranks;
+  for (const auto& [rank, role] : cast_.at_start) ranks.push_back(rank);
+  std::optional<Epoch> mended_in;
+  for (uint64_t pauses = 1; threads_.pause(); ++pauses) {
+    if (pauses % kPausesBetweenLooks != 0 || store_.committed() == CheckpointId()) continue;
+    const Result<admin::Status> status = read_log(settings_);
+    if (status && status->epoch != mended_in && !is_over(*status) &&
+        spare_buddy_.mend(ranks, threads_.stop_descriptor())) {
+      mended_in = status->epoch;
+    }
+  }
+}
+
 Result<Checksum> Runner::receive(Link& link, const Put& put) {
   const fs::path draft = store_.new_draft();
   Intake intake{put.part, store_.streams(), {}, store_.world()};

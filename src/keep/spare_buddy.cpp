@@ -37,11 +37,14 @@ std::vector<Address> spares_in(const admin::Status& status, const Settings& sett
 
 }  // namespace
 
+Deposit SpareBuddy::offer_of(const Part& part) const {
+  return {part, store_.find(part).roles, store_.committed(), Version(world_.value - 1),
+          true, settings_.limit_bytes};
+}
+
 SpareBuddy::Outcome SpareBuddy::copy(const Part& part, int stop) {
-  const Store::Entry entry = store_.find(part);
-  const Deposit offered{part, entry.roles,          store_.committed(), Version(world_.value - 1),
-                        true, settings_.limit_bytes};
-  std::optional<Checksum> checksum = entry.checksum;
+  const Deposit offered = offer_of(part);
+  std::optional<Checksum> checksum = store_.find(part).checksum;
   std::string complaint;
   for (int tried = 0; tried < kMostSparesTried; ++tried) {
     const std::optional<Address> spare = choose(part.id);
@@ -59,11 +62,23 @@ SpareBuddy::Outcome SpareBuddy::copy(const Part& part, int stop) {
   return {checksum ? *checksum : checksum_folder(store_.path_of(part)), complaint};
 }
 
-// Spares come and go, so they are listed anew for each checkpoint.
-std::optional<Address> SpareBuddy::choose(CheckpointId id) {
+// A later commit may overtake this and make it fail, so a failure counts against no spare.
+bool SpareBuddy::mend(const std::vector<uint32_t>& ranks, int stop) {
+  const CheckpointId id = store_.committed();
+  const std::optional<Address> spare = choose(std::nullopt);
+  return spare && std::ranges::all_of(ranks, [&](uint32_t rank) {
+           const Part part{id, rank};
+           if (!store_.find(part).checksum) return true;
+           store_.note_peer(part, *spare);
+           return deposit(settings_.identity, *spare, store_, offer_of(part), stop).has_value();
+         });
+}
+
+// Spares come and go, so they are listed anew for each checkpoint, and if none is named.
+std::optional<Address> SpareBuddy::choose(std::optional<CheckpointId> id) {
   const std::lock_guard lock(mutex_);
   const auto best = [&] { return spares_.empty() ? std::nullopt : std::optional(spares_.front()); };
-  if (std::exchange(listed_for_, id) != id) {
+  if (!id || std::exchange(listed_for_, id) != id) {
     const auto status = read_log(settings_, {.roster = true});
     if (status) spares_ = spares_in(*status, settings_, best());
   }

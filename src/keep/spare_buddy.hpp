@@ -7,6 +7,7 @@
 
 #include "keep/settings.hpp"
 #include "keep/store.hpp"
+#include "keep/transfer.hpp"
 
 namespace pset::keep {
 
@@ -23,9 +24,13 @@ class SpareBuddy {
 
   // `stop` is as for a Link.
   [[nodiscard]] Outcome copy(const Part& part, int stop);
+  // Gives the best spare of the moment those ranks' parts of the committed checkpoint, unless it
+  // has them. False if it may still lack some.
+  [[nodiscard]] bool mend(const std::vector<uint32_t>& ranks, int stop);
 
  private:
-  [[nodiscard]] std::optional<Address> choose(CheckpointId id);
+  [[nodiscard]] std::optional<Address> choose(std::optional<CheckpointId> id);
+  [[nodiscard]] Deposit offer_of(const Part& part) const;
   // False if another copy has done so already.
   [[nodiscard]] bool give_up(Address spare);
 

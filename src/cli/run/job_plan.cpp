@@ -17,7 +17,7 @@ namespace {
 // Seconds since 1970, from such a number or from a local time as Slurm prints it.
 int64_t parse_end_time(const std::string& text) {
   constexpr int64_t kDay = 86'400;
-  constexpr int64_t kFurthest = 3'650 * kDay;
+  constexpr int64_t kFurthest = 73'000 * kDay;  // 200 years, which a Duration can hold
   int64_t seconds = 0;
   const char* end = text.data() + text.size();
   std::tm local{.tm_isdst = -1};

@@ -3,7 +3,6 @@
 import json
 import os
 import signal
-from pathlib import Path
 
 from harness import eventually, run_pset
 from kept_world import WITH_PSET
@@ -117,8 +116,10 @@ class KeptEnsemble:
                 continue
         return sorted(contents)
 
-    def threads(self, node):
-        return len(list(Path(f"/proc/{self.world.launcher_pid(node)}/task").iterdir()))
+    def holders_of(self, number):
+        """The nodes that have a part of that checkpoint of any world's first attempt."""
+        return {node for node in range(3)
+                if any(self.cluster.node(node).glob(f"launch-*/*/of.*/part.1.{number}.*"))}
 
 
 def on_disk(folder):

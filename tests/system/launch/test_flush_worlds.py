@@ -83,6 +83,22 @@ def test_a_world_has_no_status_until_its_last_flush_is_over(start, folder, prelo
     assert first.status() == 0 and on_disk(folder / "m.00") == [20, 10]
 
 
+def test_the_job_waits_for_the_last_worlds_flush_though_only_its_buddy_is_left(start, folder,
+                                                                               preload):
+    job = flush_all(start(**preload(BAD_DISK)), 10)
+    first, *others = job.members
+    for member in others:
+        member.order("exit")
+        assert member.status() == 0
+    hung = sign(job, "hung")
+    first.order("save 20; exit")
+    eventually((job.cluster.folder / "hanging").exists)
+    job.world.lose_node(0)
+    hung.unlink()
+    assert job.world.status() == 0, job.errors()
+    assert on_disk(folder / "m.00") == [20, 10]
+
+
 def test_a_world_whose_last_flush_fails_gets_74_and_so_does_the_job(start, folder, preload):
     job = flush_all(start(**preload(BAD_DISK)), 10)
     first, second, third = job.members
@@ -129,8 +145,7 @@ def test_a_world_that_is_ended_with_no_copy_left_gets_74(start):
     job = flush_all(start(), 10)
     first = job.members[0]
     first.commit(20)
-    holders = {int(part.relative_to(job.cluster.dir).parts[0].removeprefix("node"))
-               for part in job.cluster.dir.glob("node*/launch-*/*/of.*/part.1.20.*")}
+    holders = job.holders_of(20)
     (job.node,) = {0, 1, 2} - holders
     job.pset("drain", job.node)  # so that the world can't start there
     for node in holders:
