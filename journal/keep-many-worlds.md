@@ -36,6 +36,10 @@ The record of an ended world keeps its flush state. Any node that holds its file
 settles the flush turns a 0 into 74 if it has failed. If every copy is gone, no node would notice the debt. So a hash of the world's name picks one launcher,
 which opens the flush and lets it fail.
 
+A last seal that some rank has left out must cost the world its 0 too. At first the launcher that logged the end checked its own seal, but that can be
+the very node that has none. Now a node waits up to 10 s until its seal is settled or another node has nothing left to settle, and brings the doubt to the finishing meeting.
+It can't wait for longer, since a node that finishes in doubt tells the log nothing. So a node that leaves the seal out and finishes much later can still go unnoticed.
+
 `--flush-width` stays a limit for each world. A limit for the job would have the coordinator refuse flushes, and each waiting node asks again every
 few milliseconds at the job's end. That needs a queue in the log, which is not built.
 

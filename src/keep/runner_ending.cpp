@@ -71,21 +71,21 @@ std::vector<std::string> Runner::farewell() {
   if (!cast_.at_start.contains(0)) return {};
   // A launcher that the world has left behind has nothing of the log's last checkpoint.
   const Result<admin::Status> status = read_log(settings_);
+  if (status && has_world_ended(*status)) return {};  // before the job did
   if (status && status->in_memory) store_.note_committed(status->in_memory->id);
   const CheckpointId committed = store_.committed();
-  const char* what_ended = status && has_world_ended(*status) ? "world" : "job";
   std::vector<std::string> lines;
   const std::lock_guard lock(mutex_);
   if (const std::optional<int64_t> number = machine_.unsettled(0);
       number && CheckpointId{set_.version, *number} > committed) {
     lines.push_back(fmt::format(
-        "checkpoint {} was not committed, since the {} ended before every rank's files were "
+        "checkpoint {} was not committed, since the job ended before every rank's files were "
         "sealed and copied",
-        *number, what_ended));
+        *number));
   }
   if (!settings_.disk && store_.holdings().contains({committed, 0})) {
-    lines.push_back(fmt::format("checkpoint {} is only in memory, and is given up with the {}",
-                                committed.number, what_ended));
+    lines.push_back(fmt::format("checkpoint {} is only in memory, and is given up with the job",
+                                committed.number));
   }
   return lines;
 }

@@ -172,15 +172,13 @@ std::optional<End> Keeper::lost_seal(const SetName& attempt) {
 }
 
 void Keeper::report_lost_seal(SupervisorLink& link) {
-  if (!plan_.flush) return;
+  if (!plan_.flush || plan_.many_worlds) return;
   link.serve(current_time());
-  // An operator's end may come at any moment, so also when only some ranks have sealed. So may the
-  // job's end, for one of many worlds.
-  const supervision::WorldNews* news = link.notice().find(plan_.set);
-  const std::optional<End>& ended = news ? news->end : link.notice().ended;
+  // An operator's end may come at any moment, so also when only some ranks have sealed.
+  const std::optional<End>& ended = link.notice().ended;
   if (!ended || ended->status != 0 || !ended->by_program) return;
-  if (const std::optional<End> loss = lost_seal(link.notice().state_of(plan_.set).set))
-    link.note_loss({loss->status, news ? plan_.set + ": " + loss->reason : loss->reason});
+  if (const std::optional<End> loss = lost_seal(link.notice().world.set))
+    link.note_loss({loss->status, loss->reason});
 }
 
 End Keeper::amend(const End& end) {

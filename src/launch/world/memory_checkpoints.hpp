@@ -84,7 +84,7 @@ class Keeper {
   void say_farewell();
   // With --flush, a program that has finished gets no 0 unless its last seal was committed.
   void report_lost_seal(SupervisorLink& link);
-  // The same for a world that ends by itself: gives the end to be logged in place of that one.
+  // The same for one of many worlds: gives the end to be logged in place of that one.
   [[nodiscard]] End amend(const End& end);
 
  private:

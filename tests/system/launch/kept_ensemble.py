@@ -1,8 +1,10 @@
 """A job of several worlds under --keep, whose shell ranks take orders."""
 
+import glob
 import json
 import os
 import signal
+from pathlib import Path
 
 from harness import eventually, run_pset
 from kept_world import WITH_PSET
@@ -106,20 +108,23 @@ class KeptEnsemble:
     def errors(self):
         return self.world.errors.read_text()
 
+    def in_stores(self, pattern="", node="*"):
+        """Paths in the worlds' stores, which may go at any moment."""
+        return glob.glob(f"{self.cluster.dir}/node{node}/launch-*/*/of.*/{pattern}")
+
     def copies(self):
         """The contents of all parts in the memory of all nodes."""
         contents = []
-        for file in self.cluster.dir.glob("node*/launch-*/*/of.*/part.*/state"):
+        for file in self.in_stores("part.*/state"):
             try:
-                contents.append(file.read_text().strip())
+                contents.append(Path(file).read_text().strip())
             except FileNotFoundError:
                 continue
         return sorted(contents)
 
     def holders_of(self, number):
         """The nodes that have a part of that checkpoint of any world's first attempt."""
-        return {node for node in range(3)
-                if any(self.cluster.node(node).glob(f"launch-*/*/of.*/part.1.{number}.*"))}
+        return {node for node in range(3) if self.in_stores(f"part.1.{number}.*", node)}
 
 
 def on_disk(folder):

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from flushed_world import BAD_DISK, sign
-from harness import eventually, run_pset
+from harness import eventually, is_running, run_pset
 from kept_ensemble import NAMES, KeptEnsemble, on_disk, own_files
 
 
@@ -132,13 +132,26 @@ def test_a_world_that_still_owed_its_last_flush_runs_again(start, folder, preloa
     assert job.members[1].row()["state"] == "finished"
 
 
-def test_a_last_seal_that_is_not_committed_costs_the_job_its_0(start):
-    job = flush_all(start("--grace=1s"), 10)
-    job.members[0].order("[ $PSET_WORLD_RANK = 1 ] || save 20; exit")
-    job.members[1].order("[ $PSET_WORLD_RANK = 1 ] || save 20; exit")
+@pytest.mark.parametrize("idle_rank", [0, 1])
+def test_a_world_whose_last_seal_is_not_committed_gets_74(start, idle_rank):
+    job = flush_all(start("--grace=1h"), 10)
+    for member in job.members[:2]:
+        member.order(f"[ $PSET_WORLD_RANK = {idle_rank} ] || save 20; exit")
+        assert member.status() == 74, job.errors() + job.pset("log", "--all").stdout
     job.members[2].order("exit")
     assert job.world.status() == 74
-    assert "the last checkpoint, 20, was not committed" in job.errors()
+    for name in NAMES[:2]:
+        assert f"{name}: the last checkpoint, 20, was not committed" in job.errors()
+
+
+def test_a_rank_may_seal_and_exit_long_before_the_others(start, folder):
+    job = flush_all(start("--grace=1ms"), 10)
+    across = job.members[1]
+    early = across.ranks()[0]["pid"]
+    across.order("until [ $PSET_WORLD_RANK = 0 -o -e go ]; do sleep 0.05; done; save 20; exit")
+    eventually(lambda: not is_running(early))
+    sign(job, "go")
+    assert across.status() == 0 and on_disk(folder / "m.01") == [20, 10]
 
 
 def test_a_world_that_is_ended_with_no_copy_left_gets_74(start):

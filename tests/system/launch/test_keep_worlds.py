@@ -52,8 +52,7 @@ def test_a_world_of_one_node_finds_a_new_buddy_without_a_restart(job):
     first.commit(20)
     (buddy,) = job.holders_of(20) - {0}
     os.kill(job.world.launcher_pid(buddy), signal.SIGKILL)
-    other = job.cluster.node(3 - buddy)
-    eventually(lambda: len(list(other.glob("launch-*/*/of.*/part.1.20.*"))) == 2)
+    eventually(lambda: len(job.in_stores("part.1.20.*", node=3 - buddy)) == 2)
     assert first.row()["restarts"] == 0
 
 
@@ -71,10 +70,9 @@ def test_an_ended_world_leaves_no_copy(job):
     first.order("exit")
     job.pset("end", "--world", "m.01")
     eventually(lambda: job.copies() == two_copies(10, "m.02"))
-    eventually(lambda: len(list(job.cluster.dir.glob("node*/launch-*/*/of.*"))) == 2)
+    eventually(lambda: len(job.in_stores()) == 2)
     assert third.crash() == own_files("m.02", 10)
     job.world.finish()
-    assert "m.00: checkpoint 10 is only in memory, and is given up with the world" in job.errors()
 
 
 def test_a_node_frees_the_copies_of_a_world_that_has_gone_on_without_it(job):
