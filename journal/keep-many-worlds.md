@@ -48,3 +48,10 @@ few milliseconds at the job's end. That needs a queue in the log, which is not b
 `--ends-at` is a setting of the job, so that launchers of added nodes know it too. Each node times the flushes that it sees. Three of the slowest could be under
 a second, which is less than clocks and schedulers are off by, so the stretch is at least a minute. It ends as long after that time as it began before, since a job
 that still runs then has been given more time.
+
+## What was run
+
+`tests/mpi/flush-chains` ran chains of five jobs with faults and a sixth without, from seed 10, three kinds at once on four cores of a loaded machine.
+All gave the faultless result: 30 chains of an ensemble of four with MPICH, 30 of one world with MPICH, and 25 with the MPI library.
+
+With 50 worlds of two ranks on 20 pretend nodes and two spares, the four launchers of members that were looked at had five stores and 23 threads each. A spare had two stores and 8 threads.

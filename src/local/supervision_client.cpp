@@ -25,8 +25,8 @@ void SupervisorLink::set_least_stake(Stake least) {
   set_stake(stake_);
 }
 
-void SupervisorLink::set_only_flushes(bool only) {
-  if (std::exchange(report_.only_flushes, only) != only) ask();
+void SupervisorLink::note_only_flushes() {
+  if (!std::exchange(report_.only_flushes, true)) ask();
 }
 
 void SupervisorLink::owe_output(bool owes) {

@@ -18,7 +18,7 @@ class SupervisorLink {
   // So much is at stake whatever is set, since the job must wait for this node's flush.
   void set_least_stake(Stake least);
   // That flush is all that is at stake, so the node's loss would cost no results.
-  void set_only_flushes(bool only);
+  void note_only_flushes();
   // Of ranks that were killed while a write hung. Results are at stake meanwhile, whatever is set.
   void owe_output(bool owes);
   // The job gets this status in place of 0. Only the first loss counts.

@@ -83,7 +83,8 @@ void NodeKeeper::serve_exit(SupervisorLink& link, bool job_over, bool are_result
   // The flush needs a log that answers.
   if (!is_interrupted_ && service_.owes_flush() && !link.notice().concluded &&
       link.out_of_touch_for() < kLongestOutage) {
-    return link.set_only_flushes(are_results_safe && link.notice().ended);
+    if (are_results_safe && link.notice().ended) link.note_only_flushes();
+    return;
   }
   serve(now);
   exit_ = Exit::kDone;

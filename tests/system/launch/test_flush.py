@@ -94,7 +94,7 @@ def test_a_node_that_is_lost_during_the_last_flush_costs_no_status(chain, preloa
     job.cluster.pset("end")
     sign(job, "stop")
     eventually((job.cluster.folder / "hanging").exists)
-    eventually(lambda: job.cluster.pset("log", "--all").stdout.count("only flushes") == 3)
+    eventually(lambda: "node 1 has its results" in job.cluster.pset("log", "--all").stdout)
     job.world.lose_node(1)
     hung.unlink()
     assert job.world.status() == 0, job.world.errors.read_text()
