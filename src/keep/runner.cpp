@@ -175,7 +175,9 @@ void Runner::on(const StartRanks& start) {
 void Runner::on(const Seal& seal) {
   const Caller& caller = callers_.at(seal.part.rank);
   std::vector<Role> roles{cast_.at_start.at(seal.part.rank)};
-  if (!fits(roles[0], caller.role) && !std::exchange(told_of_roles_, true)) {
+  // A rank that is in no set has been replaced, so its seal will not be committed anyway.
+  if (!caller.role.places.empty() && !fits(roles[0], caller.role) &&
+      !std::exchange(told_of_roles_, true)) {
     on(
         Say{fmt::format("rank {} has changed its sets since {} began, so no checkpoint in memory "
                         "from {} on can be restored; commit one on disk",
