@@ -33,3 +33,6 @@ Two planted bugs showed weaknesses of the test itself.
 
 The test found a planned drain that waited for ever for a member of one node, and [a rank that stayed frozen](bugs/fuse-blows-as-the-lease-returns.md).
 The log does not say whether such a member's second copy was made. So the drain moves it at a commit in memory, and returns only after its next commit.
+
+With that bug fixed, `ensemble-storms mpicc.mpich --worlds 50 --storms 12 --step-ms 500` passed with seeds 5, 6 and 7, on six shared cores.
+Those runs had 58, 52 and 50 restarts, and faults touched 36, 38 and 37 of the worlds. Before the fix, seeds 1 to 4 had passed and seed 5 had failed.
