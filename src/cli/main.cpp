@@ -2,11 +2,12 @@
 #include "cli/commands.hpp"
 #include "cli/run/sweeper.hpp"
 #include "client/exit_report.hpp"
+#include "launch/environment/shm_folder.hpp"
 #include "proctrack/reaper.hpp"
 
 int main(int argc, char** argv) {
   using namespace pset::cli;
-  pset::launch::serve_if_warden(argc, argv);
+  pset::launch::serve_if_warden(argc, argv, pset::launch::Scratch::remove_remains);
   serve_if_sweeper(argc, argv);
   pset::fill_standard_descriptors();
   pset::report_that_it_may_attach(false);

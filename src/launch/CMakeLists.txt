@@ -1,6 +1,5 @@
 pset_library(launch pset::static pset_fence pset_flush pset_storage pset_wire Threads::Threads util
              PkgConfig::hwloc)
-# These folders still include one another, so they are one library.
 foreach(folder ../os ../proctrack ../wrapper affinity policy pmi environment stdio membership speed
                world node)
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)

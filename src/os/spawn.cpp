@@ -194,4 +194,8 @@ void suspend_self() {
   pthread_sigmask(SIG_BLOCK, &stop, nullptr);
 }
 
+std::string path_of(const Descriptor& file) {
+  return fmt::format("/proc/{}/fd/{}", getpid(), file.get());
+}
+
 }  // namespace pset::launch

@@ -84,4 +84,7 @@ sigset_t block_signals(std::initializer_list<int> signals);
 // Does what a held SIGTSTP would have done: returns once we are continued.
 void suspend_self();
 
+// The path by which other processes of ours can open a file that this process holds.
+[[nodiscard]] std::string path_of(const Descriptor& file);
+
 }  // namespace pset::launch

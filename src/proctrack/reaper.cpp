@@ -8,12 +8,10 @@
 
 #include "fence/labelled_file.hpp"
 #include "inject/common/elf_scan.hpp"
-#include "launch/environment/mpi_settings.hpp"
-#include "launch/environment/shm_folder.hpp"
 #include "os/procfs.hpp"
 #include "proctrack/group_kill.hpp"
+#include "proctrack/report_socket.hpp"
 #include "wire/stream.hpp"
-#include "wrapper/report_socket.hpp"
 
 namespace pset::launch {
 namespace {
@@ -267,7 +265,7 @@ void order_release(Helper& warden) {
   });
 }
 
-void serve_if_warden(int argc, char** argv) {
+void serve_if_warden(int argc, char** argv, RemoveRemains remove_remains) {
   if (argc < 3 || argv[1] != kFlag) return;
   // A batch script ignores these so as to outlive them, and a rank's shell could then not trap
   // them.
@@ -291,8 +289,7 @@ void serve_if_warden(int argc, char** argv) {
   }
   if (warden > 0) be_backstop(warden, *guard);
   // A process closes its files before its children get another parent.
-  if (state_of(launcher).dying || getppid() != launcher)
-    Scratch::remove_remains({argv + 3, argv + argc});
+  if (state_of(launcher).dying || getppid() != launcher) remove_remains({argv + 3, argv + argc});
   std::_Exit(0);
 }
 

@@ -44,7 +44,9 @@ struct NoneLeft {
 
 using FromWarden = std::variant<RankStarted, ProcessEnded, NoneLeft>;
 
-// `remains` is from Scratch::remains().
+// Removes the files of a launcher that has died. It is given start_warden()'s `remains`.
+using RemoveRemains = void (*)(const std::vector<std::string>& remains);
+
 [[nodiscard]] Result<std::unique_ptr<Helper>> start_warden(const std::vector<std::string>& remains,
                                                            const Permit& permit);
 // The answers come in the order of the orders. It blocks if many are unanswered.
@@ -53,6 +55,6 @@ using FromWarden = std::variant<RankStarted, ProcessEnded, NoneLeft>;
 void order_release(Helper& warden);
 
 // The warden is this same program, which must call this first. Returns if this is no warden.
-void serve_if_warden(int argc, char** argv);
+void serve_if_warden(int argc, char** argv, RemoveRemains remove_remains);
 
 }  // namespace pset::launch

@@ -19,11 +19,11 @@
 #include "cli/which_run.hpp"
 #include "launch/environment/linked_libraries.hpp"
 #include "launch/environment/mpi_settings.hpp"
+#include "launch/environment/network_watch.hpp"
 #include "launch/membership/quorum_watch.hpp"
 #include "launch/node/launcher.hpp"
 #include "local/end_note.hpp"
 #include "local/job_note.hpp"
-#include "os/network_watch.hpp"
 #include "os/spawn.hpp"
 
 namespace pset::cli {

@@ -12,8 +12,8 @@
 #include "cli/run/child.hpp"
 #include "local/supervision.hpp"
 #include "os/spawn.hpp"
+#include "proctrack/report_socket.hpp"
 #include "wrapper/command_evidence.hpp"
-#include "wrapper/report_socket.hpp"
 
 namespace pset::cli {
 

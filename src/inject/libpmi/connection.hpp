@@ -1,7 +1,7 @@
 // libpmi's connection to the rank's launcher, over which both interfaces speak PMI-2.
 #pragma once
 
-#include "launch/pmi/pmi2_message.hpp"
+#include "inject/common/pmi2_message.hpp"
 
 namespace pset::libpmi {
 

@@ -163,10 +163,6 @@ Variables clear_environment() {
   return exported;
 }
 
-std::string path_of(const Descriptor& file) {
-  return fmt::format("/proc/{}/fd/{}", getpid(), file.get());
-}
-
 std::map<std::filesystem::path, std::string> files_for(const Plan& plan, const World& world,
                                                        const std::filesystem::path& folder) {
   const std::string text = parameters_for(plan, world, folder);

@@ -16,9 +16,6 @@ namespace pset::launch {
 // own, is returned for Plan::exported.
 [[nodiscard]] Variables clear_environment();
 
-// Of this process, for other processes of ours to open.
-[[nodiscard]] std::string path_of(const Descriptor& file);
-
 // For pset_world(). It goes with the world's folder, and no other world has one of that name.
 [[nodiscard]] inline std::filesystem::path world_file_in(const std::filesystem::path& folder) {
   return folder / "world";

@@ -20,11 +20,11 @@ uint32_t declared_size(uint32_t layout_ranks) {
 }  // namespace
 
 InPlace::InPlace(const Plan& plan, JobObserver& job, std::deque<Event>& events, Output& output,
-                 SupervisorLink& supervision, const Leavers& leavers)
+                 SupervisorLink& supervision, std::function<bool()> has_leavers)
     : Membership(plan, job, events),
       output_(output),
       supervision_(supervision),
-      leavers_(leavers),
+      has_leavers_(std::move(has_leavers)),
       machine_(plan.layout_ranks, plan.policy),
       lease_(plan.set, machine_),
       dead_ends_(plan.set, plan.policy.stall),
@@ -219,7 +219,7 @@ std::vector<Event> InPlace::interpret(Event event) {
         effect);
   }
   // Or the job could be concluded with 0 while a rank that has left can still fail.
-  const bool writes_results = machine_.has_leavers() || !leavers_.empty();
+  const bool writes_results = machine_.has_leavers() || has_leavers_();
   supervision_.set_stake(writes_results ? Stake::kResults : Stake::kMembers);
   return events;
 }

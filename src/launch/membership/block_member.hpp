@@ -2,23 +2,24 @@
 // only observes the job, and carries out what the InPlaceMachine decides.
 #pragma once
 
+#include <functional>
 #include "client/submissions.hpp"
+#include "launch/environment/progress_file.hpp"
 #include "launch/membership/block_lease.hpp"
 #include "launch/membership/membership.hpp"
 #include "launch/policy/in_place_absence.hpp"
 #include "launch/policy/in_place_end.hpp"
 #include "launch/policy/in_place_recovery.hpp"
 #include "launch/stdio/output.hpp"
-#include "launch/world/departed_ranks.hpp"
 #include "local/supervision_client.hpp"
-#include "os/mtime_watch.hpp"
 
 namespace pset::launch {
 
 class InPlace : public Membership {
  public:
+  // `has_leavers` tells whether ranks of earlier blocks, which have left the job, still run.
   InPlace(const Plan& plan, JobObserver& job, std::deque<Event>& events, Output& output,
-          SupervisorLink& supervision, const Leavers& leavers);
+          SupervisorLink& supervision, std::function<bool()> has_leavers);
 
   void open() override;
   void serve(Time now) override;
@@ -52,7 +53,7 @@ class InPlace : public Membership {
 
   Output& output_;
   SupervisorLink& supervision_;
-  const Leavers& leavers_;
+  std::function<bool()> has_leavers_;
   InPlaceMachine machine_;
   std::list<Proxy> proxies_;
   uint64_t version_ = 0;        // the newest of our set

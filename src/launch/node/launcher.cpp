@@ -5,11 +5,11 @@
 
 #include "directory/job_status.hpp"
 #include "launch/environment/linked_libraries.hpp"
+#include "launch/environment/network_watch.hpp"
 #include "launch/membership/quorum_watch.hpp"
 #include "launch/node/final_status.hpp"
 #include "launch/node/setup.hpp"
 #include "launch/node/world_runners.hpp"
-#include "os/network_watch.hpp"
 
 namespace pset::launch {
 namespace {

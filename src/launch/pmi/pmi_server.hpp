@@ -10,7 +10,7 @@
 #include <string_view>
 #include <unordered_map>
 
-#include "launch/pmi/pmi2_message.hpp"
+#include "inject/common/pmi2_message.hpp"
 #include "launch/pmi/server_events.hpp"
 #include "launch/policy/world.hpp"
 

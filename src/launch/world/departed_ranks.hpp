@@ -7,8 +7,8 @@
 #include "base/running_timer.hpp"
 #include "launch/environment/shm_folder.hpp"
 #include "launch/stdio/input_replay.hpp"
+#include "launch/world/ranks.hpp"
 #include "local/supervision_client.hpp"
-#include "proctrack/process_tree.hpp"
 
 namespace pset::launch {
 

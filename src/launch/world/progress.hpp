@@ -1,10 +1,10 @@
 // The signs of progress that one node can see: pset_progress(), output, and a file's changes.
 #pragma once
 
+#include "launch/environment/progress_file.hpp"
 #include "launch/policy/options.hpp"
 #include "launch/stdio/output.hpp"
 #include "local/mapping.hpp"
-#include "os/mtime_watch.hpp"
 
 namespace pset::launch {
 

@@ -13,9 +13,9 @@
 #include "launch/stdio/output.hpp"
 #include "launch/stdio/world_files.hpp"
 #include "launch/world/departed_ranks.hpp"
+#include "launch/world/hung_lookup.hpp"
 #include "launch/world/memory_checkpoints.hpp"
-#include "proctrack/process_tree.hpp"
-#include "wrapper/hung_lookup.hpp"
+#include "launch/world/ranks.hpp"
 
 namespace pset::launch {
 

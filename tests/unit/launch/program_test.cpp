@@ -1,8 +1,8 @@
 #include "wrapper/rank_history.hpp"
 
+#include "proctrack/report_socket.hpp"
 #include "support/results.hpp"
 #include "wire/stream.hpp"
-#include "wrapper/report_socket.hpp"
 
 namespace pset::launch {
 namespace {

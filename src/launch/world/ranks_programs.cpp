@@ -1,7 +1,7 @@
 // When a rank has ended, and when nothing that the ranks have left is waited for any more.
 #include <algorithm>
 #include <span>
-#include "proctrack/process_tree.hpp"
+#include "launch/world/ranks.hpp"
 #include "wrapper/static_mpi_scan.hpp"
 
 namespace pset::launch {

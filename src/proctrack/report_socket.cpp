@@ -1,4 +1,4 @@
-#include "wrapper/report_socket.hpp"
+#include "proctrack/report_socket.hpp"
 
 #include "os/framed_socket.hpp"
 #include "os/random_name.hpp"

@@ -1,4 +1,4 @@
-#include "os/network_watch.hpp"
+#include "launch/environment/network_watch.hpp"
 
 #include <ifaddrs.h>
 #include <linux/ethtool.h>

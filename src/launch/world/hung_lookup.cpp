@@ -1,4 +1,4 @@
-#include "wrapper/hung_lookup.hpp"
+#include "launch/world/hung_lookup.hpp"
 
 #include <fmt/format.h>
 #include <sys/syscall.h>

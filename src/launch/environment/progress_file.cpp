@@ -1,4 +1,4 @@
-#include "os/mtime_watch.hpp"
+#include "launch/environment/progress_file.hpp"
 
 namespace pset::launch {
 

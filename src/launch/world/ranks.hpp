@@ -10,9 +10,9 @@
 #include "launch/stdio/output.hpp"
 #include "proctrack/linger.hpp"
 #include "proctrack/reaper.hpp"
+#include "proctrack/report_socket.hpp"
 #include "wrapper/command_evidence.hpp"
 #include "wrapper/rank_history.hpp"
-#include "wrapper/report_socket.hpp"
 #include "wrapper/warning_delivery.hpp"
 
 namespace pset::launch {

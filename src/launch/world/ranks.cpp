@@ -1,4 +1,4 @@
-#include "proctrack/process_tree.hpp"
+#include "launch/world/ranks.hpp"
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <algorithm>

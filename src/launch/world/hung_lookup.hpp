@@ -9,8 +9,8 @@
 #include <span>
 
 #include "base/ids.hpp"
+#include "launch/world/ranks.hpp"
 #include "os/background_call.hpp"
-#include "proctrack/process_tree.hpp"
 
 namespace pset::launch {
 
