@@ -37,8 +37,9 @@ settles the flush turns a 0 into 74 if it has failed. If every copy is gone, no 
 which opens the flush and lets it fail.
 
 A last seal that some rank has left out must cost the world its 0 too. At first the launcher that logged the end checked its own seal, but that can be
-the very node that has none. Now a node waits up to 10 s until its seal is settled or another node has nothing left to settle, and brings the doubt to the finishing meeting.
-It can't wait for longer, since a node that finishes in doubt tells the log nothing. So a node that leaves the seal out and finishes much later can still go unnoticed.
+the very node that has none. Now a node comes to the finishing meeting only once its seal is settled, or a neighbour in the commit's tree
+has nothing left to settle, and brings the doubt along. A try that went by the log's finished nodes needed a time limit, since a node that finishes in doubt tells the log nothing.
+It missed a node that finished later than that.
 
 `--flush-width` stays a limit for each world. A limit for the job would have the coordinator refuse flushes, and each waiting node asks again every
 few milliseconds at the job's end. That needs a queue in the log, which is not built.

@@ -75,6 +75,7 @@ KeptWorld::Need KeptWorld::sweep() {
 Result<> KeptWorld::begin(const SetName& set, uint32_t size, Cast cast) {
   end();
   deposits_->set_world(set.version);
+  store_.set_leaving(false);
   version_ = set.version;
   World world{.set = set,
               .size = size,
@@ -154,7 +155,7 @@ bool KeptWorld::awaits_commit(uint32_t rank) const {
 
 bool KeptWorld::is_settling() {
   if (!runners_.empty() && runners_.back()->is_settling()) return true;
-  store_.note_leaving();
+  store_.set_leaving(true);
   return false;
 }
 

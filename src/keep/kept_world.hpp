@@ -96,7 +96,7 @@ class KeptWorld {
   [[nodiscard]] std::optional<int64_t> unsettled() const;
   // Whether that rank's last seal is not yet settled, until end().
   [[nodiscard]] bool awaits_commit(uint32_t rank) const;
-  // For a launcher whose job has ended, and whose ranks are gone: whether it must stay for the
+  // For a launcher whose ranks are gone for good: whether it must stay for the
   // commit of their last seal. Call it again and again.
   [[nodiscard]] bool is_settling();
   // As DiskTier::rejected_before(), for the last attempt that has begun.

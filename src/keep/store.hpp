@@ -49,8 +49,8 @@ class Store {
   void note_committed(CheckpointId id);
   // That world has restored its checkpoint, or does without.
   void note_started(Version world) { started_ = world; }
-  // From now on, nobody should count on these copies.
-  void note_leaving() { is_leaving_ = true; }
+  // The attempt's ranks are gone from this node, which has no more seals to settle.
+  void set_leaving(bool is_leaving) { is_leaving_ = is_leaving; }
 
   // An empty entry if there is no such part.
   [[nodiscard]] Entry find(const Part& part) const;

@@ -13,7 +13,6 @@ namespace {
 
 // No bell rings when output has been written.
 constexpr Duration kOutputLookInterval = std::chrono::milliseconds(5);
-constexpr Duration kWaitForLastSeal = std::chrono::seconds(10);
 
 bool asks_to_leave(int signal) { return !is_warning(signal) && signal != SIGTSTP; }
 
@@ -167,7 +166,6 @@ void WorldRunner::arrive(Ending ending) {
   gate_.cancel();
   if (plan_.many_worlds && ending.kind == Ending::Kind::kFinished) {
     finish_ = ending;
-    finished_at_ = current_time();
   } else {
     early_finish_.arrive(current_time(), ending, !crew_.doubt().empty(), *membership_);
   }
@@ -178,28 +176,25 @@ void WorldRunner::finish_when_written(bool is_written) {
   const bool hangs = !is_written && gate_.does_output_hang(now);
   // A slow reader must not hold up the world's repair.
   if (!is_written && !hangs && !is_over(machine_.world().set)) return;
-  const std::optional<End> judged = judge_last_seal(now);
+  const std::optional<End> judged = judge_last_seal();
   if (!judged) return;
   const End& seal = *judged;
   if (seal.status != 0) output_.say(seal.reason);
   if (hangs) output_.note_loss("a write to its file hangs");
   if (!crew_.doubt().empty()) output_.say(crew_.doubt());
   Ending ending = std::exchange(finish_, std::nullopt).value_or(Ending());
-  const bool is_in_doubt = !crew_.doubt().empty() || !output_.loss().empty();
-  if (is_in_doubt || seal.status != 0) {
+  if (!crew_.doubt().empty() || !output_.loss().empty() || seal.status != 0) {
     ending.rank = machine_.world().local[0].rank;
     ending.status = kResultsLost;
   }
-  early_finish_.arrive(now, ending, is_in_doubt, *membership_);
+  early_finish_.arrive(now, ending, ending.status != 0, *membership_);
 }
 
-// A dispensable node has settled its seals. So ours is then committed, or that node has left it
-// out. While there is none, others may compute for long, and Keeper::amend() judges at the end.
-std::optional<End> WorldRunner::judge_last_seal(Time now) {
+// The wait ends with the commit, or when another node has finished without that seal.
+std::optional<End> WorldRunner::judge_last_seal() {
   Keeper* keeper = plan_.flush ? crew_.keeper() : nullptr;
   if (keeper == nullptr || is_over(machine_.world().set)) return End();
-  if (!keeper->unsettled() || !logged().dispensable.empty()) return keeper->amend({});
-  return now - finished_at_ < kWaitForLastSeal ? std::nullopt : std::optional(End());
+  return keeper->is_settling(supervision_) ? std::nullopt : std::optional(keeper->amend({}));
 }
 
 // The job's status waits for every node that has a stake, and so for its part in the last flush.

@@ -100,7 +100,7 @@ class WorldRunner {
   void arrive(Ending ending);
   void finish_when_written(bool is_written);
   // Nothing while it is too early to tell. A status other than 0 if that seal is lost.
-  [[nodiscard]] std::optional<End> judge_last_seal(Time now);
+  [[nodiscard]] std::optional<End> judge_last_seal();
   void end_world_when_settled();
   void let_ranks_go();
   void look_for_locks(Time now);
@@ -143,7 +143,6 @@ class WorldRunner {
 
   std::set<int> owed_to_crew_;  // signals, until the bystander has told who else had them
   Time look_for_locks_at_;
-  Time finished_at_;                             // of finish_
   bool awaits_fence_ = false;                    // by the last Tick
   bool was_port_taken_ = false;                  // as the last world began
   bool were_ranks_cut_short_ = false;            // in the last world

@@ -144,6 +144,17 @@ def test_a_world_whose_last_seal_is_not_committed_gets_74(start, idle_rank):
         assert f"{name}: the last checkpoint, 20, was not committed" in job.errors()
 
 
+def test_a_last_seal_that_a_later_node_leaves_out_costs_the_world_its_0(start):
+    job = flush_all(start("--grace=1h"), 10)
+    across = job.members[1]
+    early = across.ranks()[0]["pid"]
+    across.order("""[ $PSET_WORLD_RANK = 1 ] || { save 20; exit; }
+                    until [ -e go ]; do sleep 0.05; done; exit""")
+    eventually(lambda: not is_running(early))
+    sign(job, "go")
+    assert across.status() == 74
+
+
 def test_a_rank_may_seal_and_exit_long_before_the_others(start, folder):
     job = flush_all(start("--grace=1ms"), 10)
     across = job.members[1]
