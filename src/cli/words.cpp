@@ -12,16 +12,22 @@
 namespace pset::cli {
 namespace {
 
-// Levenshtein's distance, blind to case.
+// Levenshtein's distance, blind to case. Two neighbours that are swapped count as one slip.
 size_t edit_distance(std::string_view from, std::string_view to) {
+  const auto same = [&](size_t i, size_t j) {
+    return std::tolower(static_cast<uint8_t>(from[i - 1])) ==
+           std::tolower(static_cast<uint8_t>(to[j - 1]));
+  };
   std::vector<size_t> row(to.size() + 1);
   std::iota(row.begin(), row.end(), 0);
-  for (const unsigned char letter : from) {
-    size_t diagonal = row[0]++;
-    for (size_t at = 1; at < row.size(); ++at) {
-      const bool same = std::tolower(letter) == std::tolower(static_cast<uint8_t>(to[at - 1]));
-      const size_t best = std::min({row[at] + 1, row[at - 1] + 1, diagonal + (same ? 0 : 1)});
-      diagonal = std::exchange(row[at], best);
+  std::vector<size_t> last = row;
+  for (size_t i = 1; i <= from.size(); ++i) {
+    const std::vector<size_t> before_last = std::exchange(last, row);
+    row[0] = i;
+    for (size_t j = 1; j <= to.size(); ++j) {
+      row[j] = std::min({last[j] + 1, row[j - 1] + 1, last[j - 1] + (same(i, j) ? 0 : 1)});
+      if (i > 1 && j > 1 && same(i, j - 1) && same(i - 1, j))
+        row[j] = std::min(row[j], before_last[j - 2] + 1);
     }
   }
   return row.back();
