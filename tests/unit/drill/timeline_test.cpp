@@ -1,5 +1,6 @@
 #include "check/timeline.hpp"
 
+#include "rig/deafen.hpp"
 #include "rig/firewall.hpp"
 #include "sample_history.hpp"
 
@@ -241,6 +242,13 @@ TEST_F(Absence, IsNotRecordedWhileNoSideHasAMajority) {
   fault(FaultKind::kCut, sequence(0, 10), 1, 10);
   fault(FaultKind::kDaemonDead, all_from(11), 10);
   EXPECT_TRUE(Timeline(history).has_majority(at(13)));
+}
+
+TEST(Firewall, DropsWhatDeafSocketsSendOnASharedNetwork) {
+  const std::string script = firewall_script({{.port = 8001}}, Scope{1, 8000, 8010});
+  EXPECT_NE(
+      script.find("hook output priority 0\n    meta mark " + std::to_string(kDeafMark) + " drop"),
+      std::string::npos);
 }
 
 TEST(Firewall, LeavesNoHookWithoutDrops) {

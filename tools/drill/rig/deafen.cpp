@@ -21,9 +21,10 @@ void deafen(pid_t child) {
     const Descriptor copy(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), number, 0)));
     // It may have closed that one, or exited, just before it stopped.
     if (!copy && (errno == EBADF || errno == ESRCH)) continue;
-    // This fails for all but sockets.
-    ::setsockopt(checked(copy.get(), "pidfd_getfd"), SOL_SOCKET, SO_ATTACH_FILTER, &filter,
-                 sizeof filter);
+    checked(copy.get(), "pidfd_getfd");
+    // These fail for all but sockets.
+    ::setsockopt(copy.get(), SOL_SOCKET, SO_MARK, &kDeafMark, sizeof kDeafMark);
+    ::setsockopt(copy.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
   }
 }
 

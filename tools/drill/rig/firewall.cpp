@@ -6,6 +6,7 @@
 #include <set>
 
 #include "rig/child.hpp"
+#include "rig/deafen.hpp"
 #include "rig/system.hpp"
 
 namespace pset::drill {
@@ -76,6 +77,11 @@ std::string firewall_script(const std::vector<Drop>& drops, const std::optional<
   text += table + " {\n";
   if (std::ranges::any_of(drops, [](const Drop& drop) { return drop.burst.count() > 0; }))
     text += "  set bursts { type ipv4_addr . ipv4_addr; flags dynamic, timeout; }\n";
+  if (scope) {
+    text += fmt::format(
+        "  chain output {{\n    type filter hook output priority 0\n    meta mark {} drop\n  }}\n",
+        kDeafMark);
+  }
   return text + "  chain input {\n    type filter hook input priority 0\n" +
          (scope ? exemptions(*scope) : "") + rules + "  }\n}\n";
 }
