@@ -16,6 +16,17 @@ double wall_time(void) {
   return (double)time.tv_sec + (double)time.tv_nsec / 1e9;
 }
 
+const char* world_name(void) {
+  const char* name = getenv("PSET_SET");
+  return name != NULL ? name : "world";
+}
+
+static double cpu_time(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return (double)time.tv_sec + (double)time.tv_nsec / 1e9;
+}
+
 static void expect(int holds, const char* what) {
   if (holds) return;
   printf("ring: WRONG %s\n", what);
@@ -25,7 +36,9 @@ static void expect(int holds, const char* what) {
 struct Ring ring_from(int argc, char** argv) {
   setvbuf(stdout, NULL, _IOLBF, 0);
   expect(argc == 3, "arguments; give STEPS PAUSE_MS");
-  return (struct Ring){strtol(argv[1], NULL, 10), strtol(argv[2], NULL, 10), 0, wall_time()};
+  return (struct Ring){.steps = strtol(argv[1], NULL, 10),
+                       .pause_ms = strtol(argv[2], NULL, 10),
+                       .began = wall_time()};
 }
 
 static int64_t step_of(int64_t state) { return state >> 32; }
@@ -75,32 +88,48 @@ static int take_step(int64_t* state, MPI_Comm comm, int rank, int size) {
   return error;
 }
 
+/* Makes the first collective, and says when the last rank had reached each stage until its end. */
+static int time_start(const struct Ring* ring, MPI_Comm comm, uint64_t version, int prints) {
+  struct rusage usage;
+  getrusage(RUSAGE_SELF, &usage);
+  double most[5] = {ring->began, ring->fence_began, ring->fence_ended, wall_time(),
+                    (double)usage.ru_maxrss};
+  double cpu_s[2] = {cpu_time()};
+  int error = MPI_Allreduce(MPI_IN_PLACE, most, 5, MPI_DOUBLE, MPI_MAX, comm);
+  double reduced = wall_time();
+  cpu_s[1] = cpu_time() - cpu_s[0];
+  if (error == MPI_SUCCESS)
+    error = MPI_Allreduce(MPI_IN_PLACE, &reduced, 1, MPI_DOUBLE, MPI_MAX, comm);
+  if (error == MPI_SUCCESS)
+    error = MPI_Allreduce(MPI_IN_PLACE, cpu_s, 2, MPI_DOUBLE, MPI_SUM, comm);
+  if (error != MPI_SUCCESS || !prints) return error;
+  int size = 0;
+  MPI_Comm_size(comm, &size);
+  printf("ring: world %s %" PRIu64 " %" PRId64 " %f %f %f %f %f %.0f %f %f\n", world_name(),
+         version, step_of(ring->state), most[0], most[1], most[2], most[3], reduced, most[4],
+         cpu_s[0] / size, cpu_s[1] / size);
+  return MPI_SUCCESS;
+}
+
 int run_ring(struct Ring* ring, MPI_Comm comm, uint64_t version) {
   /* One rank of each node prints, since any machine may be lost with its output. */
   const char* local_rank = getenv("PSET_LOCAL_RANK");
   const int prints = local_rank != NULL && strcmp(local_rank, "0") == 0;
   int rank = 0;
   int size = 0;
-  struct rusage usage;
   MPI_Comm_rank(comm, &rank);
   MPI_Comm_size(comm, &size);
-  getrusage(RUSAGE_SELF, &usage);
-  double most[3] = {ring->began, wall_time(), (double)usage.ru_maxrss};
-  int error = MPI_Allreduce(MPI_IN_PLACE, most, 3, MPI_DOUBLE, MPI_MAX, comm);
+  int error = time_start(ring, comm, version, prints);
   if (error != MPI_SUCCESS) return error;
-  double reduced = wall_time();
-  error = MPI_Allreduce(MPI_IN_PLACE, &reduced, 1, MPI_DOUBLE, MPI_MAX, comm);
-  if (error != MPI_SUCCESS) return error;
-  if (prints) {
-    printf("ring: world %" PRIu64 " %" PRId64 " %f %f %f %.0f\n", version, step_of(ring->state),
-           most[0], most[1], reduced, most[2]);
-  }
 
   while (step_of(ring->state) < ring->steps) {
     usleep(ring->pause_ms * 1000);
     error = take_step(&ring->state, comm, rank, size);
     if (error != MPI_SUCCESS) return error;
-    if (prints) printf("ring: step %" PRIu64 " %f\n", version, wall_time());
+    if (prints) {
+      printf("ring: step %s %" PRIu64 " %" PRId64 " %f %d\n", world_name(), version,
+             step_of(ring->state), wall_time(), getpid());
+    }
     if (rank == 0 && ring->save != NULL && step_of(ring->state) % kStepsBetweenSaves == 0) {
       ring->save(version, ring->state);
     }
