@@ -120,7 +120,7 @@ pset-sim --seeds 1-30000 --nodes 9 --faults "cut briefly" "lie to probes" "lose 
 
 ## A restart beside `srun` and `mpiexec`
 
-`bench/restart/run`, as root, silences one of four busy nodes in the [test cluster](../docs/cluster.md#tests). It times
+`bench/restart/run`, as root, silences one of four busy nodes in the [test cluster](../docs/cluster.md#what-has-been-tried). It times
 the way from the verdict on that node until the last rank of the new world has left its first
 `MPI_Allreduce`. In turn with that, it starts the same program afresh in an allocation that is already
 there. These are medians of 5, in ms, with Debian's MPICH 4.0 and Open MPI 4.1 on one machine of 32 AMD

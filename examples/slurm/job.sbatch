@@ -6,6 +6,22 @@
 # It is installed under that name, beside pset, and sbatch finds it on PATH.
 # With a running job's folder pset-JOB.RESTARTS in place of LAYOUT, it adds its nodes to that job.
 #
+# If you change this script, keep these:
+# - --no-kill, for sbatch and each srun: Slurm would end the job when a node fails.
+# - --kill-on-bad-exit=0 --wait=0, SLURM_OOM_KILL_STEP=0: A site's defaults may end the step when
+#   one task dies.
+# - --output for each srun: An srun that carries output kills the step when one node's connection
+#   breaks.
+# - scontrol show job: A job inherits SLURM_RESTART_COUNT and SLURM_ARRAY_* from the one that
+#   submitted it.
+# - --overlap: The daemons share the program's CPUs.
+# - unset SLURM_GPUS_PER_TASK: The first task runs all of a node's ranks.
+# - --racks, --addresses, --resolve: Racks come from Slurm's topology, and its names need not be
+#   hosts' names.
+# - --task-epilog: It removes the daemon's directory even after SIGKILL.
+# - mktemp: No other user can take that directory first.
+# - pset wait: srun fails if any task was killed, even when the job recovered.
+#
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
