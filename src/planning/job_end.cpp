@@ -1,5 +1,7 @@
 #include "planning/job_end.hpp"
 
+#include <sysexits.h>
+
 #include <algorithm>
 
 #include "directory/limits.hpp"
@@ -25,6 +27,14 @@ std::optional<End> failure_of_a_world(const Directory& directory) {
   const WorldRecord* failed = directory.first_failed_world();
   if (failed == nullptr || !failed->end) return std::nullopt;
   return with_name(*failed, *failed->end);
+}
+
+// Its work is only half done, and the job is run again only if it has that status too.
+std::optional<End> request_for_requeue(const Directory& directory) {
+  for (const auto& [name, world] : directory.worlds()) {
+    if (world.end && world.end->status == EX_TEMPFAIL) return with_name(world, *world.end);
+  }
+  return std::nullopt;
 }
 
 // A world's last flush may come after its end, so the ended ones count too.
@@ -119,7 +129,11 @@ std::optional<End> end_after(const std::string& world, const Directory& director
   const bool has_failed = ended.end && ended.end->status != 0;
   const bool was_last =
       directory.layout().end == JobEnd::kAfterWorlds && directory.world_table().awaited() == 0;
-  if (!was_last && !(has_failed && ended.terms.ends_job)) return std::nullopt;
+  const bool ends_job = has_failed && ended.terms.ends_job;
+  if (!was_last && !ends_job) return std::nullopt;
+  if (!ends_job || ended.end->status == EX_TEMPFAIL) {
+    if (std::optional<End> requeue = request_for_requeue(directory)) return requeue;
+  }
   return failure_of_a_world(directory).value_or(End{0, "every world has finished"});
 }
 

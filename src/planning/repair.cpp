@@ -67,7 +67,7 @@ void Repair::put_off_worlds_beyond(SparePicker& spares, Duration wall_time) {
   struct Lack {
     std::vector<ProcessId> formers;
     std::map<Need, size_t> counts;
-    std::optional<Duration> barred_until;
+    std::vector<Group> barred;
   };
   std::map<std::string_view, Lack> by_name;
   for (const ProcessId former : formers_) {
@@ -78,8 +78,8 @@ void Repair::put_off_worlds_beyond(SparePicker& spares, Duration wall_time) {
     Lack& lack = by_name[world->name()];
     lack.formers.push_back(former);
     ++lack.counts[need];
-    if (const auto bar = directory_.faults().bar(former, wall_time); bar && bar->allows_none())
-      lack.barred_until = bar->until;
+    Order order{need, 1, std::nullopt, directory_.faults().bar(former, wall_time)};
+    if (order.bar) lack.barred.push_back({std::move(order), {former}});
   }
   std::vector<const Lack*> lacks;
   std::map<Need, size_t> left;
@@ -94,9 +94,8 @@ void Repair::put_off_worlds_beyond(SparePicker& spares, Duration wall_time) {
   IdSet waiting;
   for (const Lack* lack : lacks) {
     const auto is_met = [&](const auto& order) { return order.second <= left[order.first]; };
-    if (lack->barred_until) note_chance(*lack->barred_until);
-    if (!lack->barred_until && lack->formers.size() <= left_in_all &&
-        std::ranges::all_of(lack->counts, is_met)) {
+    if (lack->formers.size() <= left_in_all && std::ranges::all_of(lack->counts, is_met) &&
+        fill_all_or_none(lack->barred, spares)) {
       left_in_all -= lack->formers.size();
       for (const auto& [need, count] : lack->counts) left[need] -= count;
     } else {
@@ -105,6 +104,20 @@ void Repair::put_off_worlds_beyond(SparePicker& spares, Duration wall_time) {
   }
   verdict_.unfilled +=
       std::erase_if(formers_, [&](ProcessId former) { return waiting.contains(former); });
+  std::erase_if(formers_, [&](ProcessId former) { return !is_vacant(fillings_.get(former)); });
+}
+
+// No count of spares tells whether these places can be filled, so they choose before all others.
+bool Repair::fill_all_or_none(const std::vector<Group>& barred, SparePicker& spares) {
+  if (barred.empty()) return true;
+  SparePicker trial = spares;
+  for (const Group& place : barred) {
+    if (!trial.take(place.order).empty()) continue;
+    for (const Group& one : barred) note_chance(one.order.bar.value_or(CrashBar()).until);
+    return false;
+  }
+  for (const Group& place : barred) fill(place, std::nullopt, spares);
+  return true;
 }
 
 void Repair::note_chance(Duration wall_time) {

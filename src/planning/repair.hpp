@@ -47,6 +47,8 @@ class Repair {
   void note(Damage damage);
   // Leaves vacant all places of the declared worlds that these spares can't make whole.
   void put_off_worlds_beyond(SparePicker& spares, Duration wall_time);
+  // Each of those groups is one place, whose crashes bar some nodes.
+  [[nodiscard]] bool fill_all_or_none(const std::vector<Group>& barred, SparePicker& spares);
   void note_chance(Duration wall_time);
   [[nodiscard]] std::vector<Group> group_places(Duration wall_time);
   // Fills those places of the group for which their world has room on a node of its own, and takes

@@ -53,6 +53,18 @@ TEST(Worlds, EndTheJobWithTheFirstFailureOnceAllButServicesHaveEnded) {
   EXPECT_EQ(job.directory.ended().value_or(End()).reason, "the world m.02 failed: it has exited");
 }
 
+TEST(Worlds, ThatAskForARequeueGetItThoughAnotherHasFailedBefore) {
+  for (const int last : {0, 5}) {
+    Ensemble job(R"(world = [{name = "m", copies = 2, first = 0, count = 1},
+                             {name = "vital", ranks = "2", on_error = "end-job"}])",
+                 3, 2);
+    job.finish("m.00", 7);
+    job.finish("m.01", 75);
+    job.finish("vital", last);
+    EXPECT_EQ(job.status(), last == 0 ? 75 : 7);
+  }
+}
+
 TEST(Worlds, EndTheJobAtOnceOnlyIfTheLayoutSaysSo) {
   Ensemble job(R"(world = [{name = "m", copies = 3, first = 0, count = 1, on_error = "end-job"}])",
                3, 2);
@@ -137,6 +149,20 @@ TEST(Worlds, AreFilledWhollyAndTheSmallestNeedFirst) {
   job.add_spares(4, 1);
   EXPECT_EQ(job.show("a"), "a@3: 8 9");
   EXPECT_TRUE(job.record("c").state.current);
+}
+
+TEST(Worlds, TakeNoSpareWhileTheCrashesOfOnePlaceBarThemAll) {
+  Ensemble job(kShared, 6, 2);
+  for (size_t crash = 1; crash < kMaxCrashes; ++crash) {
+    job.add_spares(0, 1);
+    job.kill({ids_of(*job.view().find("a")).front()});
+  }
+  job.add_spares(0, 2);
+  job.kill(ids_of(*job.view().find("a")));
+  EXPECT_EQ(job.view().find("a")->members.vacancies(), 2);
+  EXPECT_EQ(job.directory.spare_count(), 2);
+  job.add_spares(4, 1);
+  EXPECT_EQ(job.view().find("a")->members.vacancies(), 0);
 }
 
 TEST(Worlds, AreFilledOnTheirOwnNodesFirstAndOtherwiseTogetherOnAnIdleOne) {
