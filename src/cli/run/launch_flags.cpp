@@ -265,7 +265,7 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                     .warn_wrapper = warn_wrapper,
                     .trust_wrapper = trust_wrapper};
   plan.in_place = is_linked_to_library(plan.programs[0]);
-  unattended.fill(plan);
+  unattended.fill(plan, layout.worlds);
   plan.files = paths.paths();
   for (const LayoutSet& named : layout.sets) plan.layout_sets.push_back(named.name);
   if (many_worlds) {

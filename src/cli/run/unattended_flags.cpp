@@ -77,12 +77,6 @@ void UnattendedFlags::check(bool in_place) const {
                   "{} is for worlds that restart, and this program is linked to the MPI library",
                   restart_on_.empty() ? "--retry-for" : "--restart-on");
   }
-  const bool needs_limit =
-      watch_.progress_output || !watch_.progress_file.empty() || !watch_.on_hang.empty();
-  if (needs_limit && watch_.progress_limit == Duration()) {
-    throw Failure(PSET_BAD_ARGUMENT,
-                  "--progress-file, --progress-output and --on-hang need --progress-limit");
-  }
   if (watch_.progress_limit != Duration() && watch_.progress_limit < kShortestLimit)
     throw Failure(PSET_BAD_ARGUMENT, "--progress-limit must be 0, or at least 1s");
   if (watch_.command_limit < kShortestLimit)
@@ -92,7 +86,17 @@ void UnattendedFlags::check(bool in_place) const {
   statuses_in(restart_on_);
 }
 
-void UnattendedFlags::fill(launch::Plan& plan) const {
+void UnattendedFlags::fill(launch::Plan& plan, std::span<const WorldTerms> worlds) const {
+  const auto has_limit = [](const WorldTerms& world) {
+    return world.limits.progress_limit.value_or(Duration()) != Duration();
+  };
+  const bool needs_limit =
+      watch_.progress_output || !watch_.progress_file.empty() || !watch_.on_hang.empty();
+  if (needs_limit && watch_.progress_limit == Duration() &&
+      std::ranges::none_of(worlds, has_limit)) {
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "--progress-file, --progress-output and --on-hang need --progress-limit");
+  }
   plan.watch = watch_;
   plan.policy.retries = {retry_for_, statuses_in(restart_on_)};
 }

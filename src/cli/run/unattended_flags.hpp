@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <span>
 
 #include "launch/policy/options.hpp"
 
@@ -14,7 +15,8 @@ class UnattendedFlags {
   [[nodiscard]] std::vector<std::string> words() const;
   // Fails if they don't fit each other, or a program that is repaired in place.
   void check(bool in_place) const;
-  void fill(launch::Plan& plan) const;
+  // Fails if some of them need a progress limit, which neither a flag nor a declared world gives.
+  void fill(launch::Plan& plan, std::span<const WorldTerms> worlds) const;
 
  private:
   // An NFS server keeps a lost client's locks for 90 s.

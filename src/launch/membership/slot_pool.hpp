@@ -35,6 +35,8 @@ class SlotPool {
   // Whether the declared world has any of our slots, as of the last serve(). Those then go to its
   // first meeting, which no slot seeks by itself: other sets may have them too, and never meet.
   [[nodiscard]] bool claim(const std::string& world);
+  // With many worlds, the latest view at the last serve().
+  [[nodiscard]] const View& view() const { return view_; }
 
   // A meeting of that world which has held, unless its set is older than `not_before`. Its slots
   // are then lent to the world.
@@ -86,7 +88,7 @@ class SlotPool {
   const Plan& plan_;
   JobObserver& job_;
   std::vector<Slot> slots_;
-  View view_;                      // with many worlds, the latest at the last serve()
+  View view_;
   std::set<std::string> running_;  // the worlds to which slots are lent
   SurrenderLedger ledger_;
   Surrenders surrenders_;

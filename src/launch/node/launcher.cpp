@@ -157,6 +157,7 @@ class Launcher {
       const auto* signalled = std::get_if<Signalled>(&event);
       if (keeper_ && quit_ && signalled && signalled->signal == SIGINT) keeper_->interrupt();
       if (!plan_.many_worlds) continue;
+      if (signalled && is_warning(signalled->signal)) runners_.note_warning(signalled->signal);
       for (const Effect& effect : own_machine_.step({current_time()}, std::move(event))) {
         if (const auto* say = std::get_if<Say>(&effect); say && !quit_) output_.say(say->text);
         if (const auto* quit = std::get_if<Quit>(&effect); quit && !quit_) quit_ = *quit;
@@ -204,9 +205,8 @@ class Launcher {
 
   void leave_job(const Quit& quit) {
     if (quit.orderly) {
-      for (const auto& runner : runners_) {
-        if (!quit.job_over && runner->asks_for_requeue()) ask_for_requeue(plan_);
-      }
+      if (!quit.job_over && std::ranges::any_of(runners_, &WorldRunner::asks_for_requeue))
+        ask_for_requeue(plan_);
       const bool is_heard = pool_.leave();
       for (const auto& runner : runners_) runner->leave_world();
       if (is_heard) pool_.finish_surrenders();

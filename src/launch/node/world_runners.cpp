@@ -30,7 +30,12 @@ Result<> WorldRunners::add(const WorldTerms& terms) {
   if (!output) return tl::unexpected(output.error());
   Result<std::unique_ptr<WorldRunner>> runner = WorldRunner::open(std::move(plan), node_, **output);
   if (!runner) return tl::unexpected(runner.error());
-  runners_.emplace_back(*std::move(runner))->follow_job();
+  WorldRunner& added = *runners_.emplace_back(*std::move(runner));
+  added.follow_job();
+  for (const auto& [warning, view] : warned_at_) {
+    if (view.find(terms.set) || std::ranges::count(plan_.layout_sets, terms.set) > 0)
+      added.owe_warning(warning, view.all_meetings(terms.set) - view.meetings(terms.set));
+  }
   names_.insert(terms.set);
   node_.supervision.follow_world(terms.set);
   return {};

@@ -17,6 +17,9 @@ class WorldRunners {
   // Adds runners for the declared worlds that have come to this node, until `deadline` but at least
   // one. Returns whether it has added any.
   [[nodiscard]] Result<bool> add_new_worlds(Time deadline);
+  // The node has had a warning. It is also for the worlds that are waiting to run, should they come
+  // here later. It is not for those that `pset start` has yet to start.
+  void note_warning(int warning) { warned_at_[warning] = node_.pool.view(); }
   // Removes those that are done, and reports what their outputs have lost since.
   void remove_done();
 
@@ -37,6 +40,7 @@ class WorldRunners {
   WorldOutputs& outputs_;
   std::vector<std::unique_ptr<WorldRunner>> runners_;
   std::set<std::string> names_;  // of the declared worlds that have one
+  std::map<int, View> warned_at_;
   World only_world_;
 };
 

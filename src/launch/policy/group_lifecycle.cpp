@@ -380,7 +380,10 @@ void Machine::on(Tick tick) {
   }
 }
 
+// One of many worlds may have released a slot and got it back, in versions that never met. That
+// slot has forgotten how its rank ended, so the others' word would stand for it.
 bool Machine::has_same_members(const World& next) const {
+  if (policy_.is_one_of_many && next.set.version.value > world_.set.version.value + 1) return false;
   return worlds_ > 0 && next.restarts == world_.restarts + 1 && next.shape == world_.shape;
 }
 

@@ -4,7 +4,6 @@
 
 #include "launch/environment/linked_libraries.hpp"
 #include "launch/environment/mpi_settings.hpp"
-#include "local/admin.hpp"
 #include "proctrack/open_files.hpp"
 #include "wire/stream.hpp"
 
@@ -182,7 +181,7 @@ void Crew::watch(Poller& poller) {
   if (present_->input) present_->input->watch(poller);
 }
 
-void Crew::serve(Time now, Time start_until) {
+void Crew::serve(Time now, Time start_until, bool may_be_held) {
   if (last_ranks_) last_ranks_->tend_warden(now);
   const std::optional<std::string> to_gather = keep_ ? keep_->serve(now) : std::nullopt;
   if (!present_) return;
@@ -227,7 +226,7 @@ void Crew::serve(Time now, Time start_until) {
     present_.reset();
     return;
   }
-  if (ranks.size() > 0 && now >= next_look()) look(now);
+  if (ranks.size() > 0 && now >= next_look()) look(now, may_be_held);
 }
 
 // A rank that seals and then exits with a status, such as 75 for a requeue, would otherwise end its
@@ -439,7 +438,7 @@ bool Crew::lacks_program_file() const {
   });
 }
 
-void Crew::look(Time now) {
+void Crew::look(Time now, bool may_be_held) {
   // Time in which we did not run, as when the whole job is suspended, counts against nobody.
   const Duration elapsed = std::min(now - std::exchange(present_->looked, now), kLookInterval);
   if (present_->stopped || now >= leased_until_) return;
@@ -449,7 +448,7 @@ void Crew::look(Time now) {
   for (const Ranks::Look& look : present_->ranks.look(now, elapsed)) {
     const uint32_t rank = world.local[position++].rank;
     if (look.stopped_for >= plan_.frozen_limit) {
-      if (is_held()) return;
+      if (may_be_held) return;
       events_.emplace_back(RankFailed{Ending::Kind::kFrozen, rank, status_for(SIGKILL)});
     } else if (world.size() > 1 && plan_.init_limit != Duration() &&
                look.silent_for >= plan_.init_limit) {
@@ -472,11 +471,6 @@ bool Crew::have_ranks_run() const {
     if (present_->wire_up.stage(position) < Stage::kInitialized) return false;
   }
   return true;
-}
-
-bool Crew::is_held() const {
-  const Result<admin::Status> status = admin::call(plan_.dir, admin::GetStatus{}, kTickInterval);
-  return !status || status->held;
 }
 
 }  // namespace pset::launch

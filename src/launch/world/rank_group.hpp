@@ -65,8 +65,9 @@ class Crew {
   [[nodiscard]] Keeper* keeper() { return keep_.get(); }
 
   void watch(Poller& poller);
-  // Moves on, and reports what has happened. It starts no rank after `start_until`.
-  void serve(Time now, Time start_until);
+  // Moves on, and reports what has happened. It starts no rank after `start_until`. While the job
+  // may be under `pset hold`, a stopped rank is no failure.
+  void serve(Time now, Time start_until, bool may_be_held);
   // Some of the node's files in /dev/shm had been removed.
   void note_damage(Scratch::Damage damage);
   // Does what can wait until nothing else is to be done: clears up, and readies the next world.
@@ -132,10 +133,9 @@ class Crew {
   void count_delay(Time now);
   [[nodiscard]] bool is_start_stuck(Time now);
   [[nodiscard]] bool lacks_program_file() const;
-  void look(Time now);
+  void look(Time now, bool may_be_held);
   [[nodiscard]] Time next_look() const;
   [[nodiscard]] bool have_ranks_run() const;
-  [[nodiscard]] bool is_held() const;
 
   const Plan& plan_;
   Scratch& scratch_;

@@ -57,7 +57,9 @@ void WorldRunner::gather(Time start_until) {
   membership_->serve(current_time());
   if (plan_.many_worlds) follow_own_end();
   if (step_ != Step::kRunning) return;
-  crew_.serve(current_time(), start_until);
+  const bool may_be_held =
+      supervision_.notice().held || supervision_.out_of_touch_for() != Duration();
+  crew_.serve(current_time(), start_until, may_be_held);
   leavers_.serve(current_time());
   if (plan_.in_place) follow_rebuilds();
   if (plan_.in_place) let_ranks_go();

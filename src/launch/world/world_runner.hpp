@@ -69,6 +69,8 @@ class WorldRunner {
   void note_damage(Scratch::Damage damage);
   // The bystander has told whether a signal to the launcher went to the ranks too.
   void pass_signal_on(int signal, Time sent_to_all);
+  // The node had this warning before it had this runner, while that attempt ran or was to come.
+  void owe_warning(int warning, uint64_t attempt) { crew_.signal(warning, attempt); }
   void signal_leavers(int signal) { leavers_.signal(signal); }
 
   [[nodiscard]] const std::string& name() const { return plan_.set; }

@@ -135,6 +135,27 @@ def test_a_neighbours_output_hides_no_hang(start_world):
     assert job.status() == 124
 
 
+def test_the_flags_for_hangs_take_their_limit_from_the_layout(start_world):
+    layout = members(1, count=1, keys='progress_limit = "1s"\nmax_crashes = 1')
+    job = Ensemble(start_world("--progress-output", "--on-hang", "echo inspected $PSET_SET",
+                               layout=layout, script="exec sleep 600"))
+    assert job.status() == 124, job.errors()
+    assert "inspected m.00" in job.errors()
+
+
+def test_a_stopped_rank_is_spared_under_a_hold_and_then_restarts_only_its_world(start):
+    job = start(members(4))
+    assert job.pset("hold").returncode == 0
+    job.order("m.00", "kill -STOP $$")
+    job.order("m.01", "sleep 6; touch waited")  # longer than the process timeout
+    job.expect((job.folder / "waited").exists)
+    assert job.column("restarts") == [0] * 4
+    assert job.pset("release").returncode == 0
+    job.await_attempt("m.00", attempt=1)
+    assert job.column("restarts") == [1, 0, 0, 0]
+    finish(job, *FOUR)
+
+
 def test_out_of_touch_only_the_world_that_has_locked_a_file_is_killed(start_world):
     script = """[ $PSET_SET = m.05 ] && exec 9>lock && flock 9
                 echo $$ >$PSET_SET.pid; echo up; exec sleep 600"""
@@ -193,6 +214,7 @@ def test_one_world_of_many_may_have_a_program_for_each_of_its_sets(start_world):
 @pytest.mark.parametrize("keys, words, complaint", [
     ('program = "model"', ["--", "true"], "the world m.00 needs --program model=COMMAND"),
     ("", ["--program", "model=true"], "the world m.00 names no program"),
+    ('progress_limit = "0s"', ["--progress-output", "--", "true"], "need --progress-limit"),
     ("", ["--set", "m.00", "--", "true"], "--set is for a layout that has no [[world]]"),
     ('program = "model"', ["--program", "model=true", "--wrapped", "true"], "--wrapped is for")])
 def test_flags_that_do_not_fit_the_worlds_are_refused(tmp_path, keys, words, complaint):

@@ -1,7 +1,10 @@
 """How the worlds of one job share its spares, and what one world's failure does to the others."""
 
+import os
+import signal
+
 import pytest
-from ensemble_job import Ensemble, members
+from ensemble_job import RANK, Ensemble, members
 
 THREE = ["m.00", "m.01", "m.02"]
 # With two slots on a node, a and b each have one on nodes 0 and 1.
@@ -57,6 +60,46 @@ def test_two_short_worlds_pool_their_slots_and_run_in_turn(start):
     job.await_attempt("b", attempt=1)
     job.let_exit("b")
     assert job.status() == 0
+
+
+def test_a_warning_waits_for_a_short_world_but_not_for_one_that_is_started_later(start_world):
+    layout = members(3, top='end = "on-request"')
+    job = Ensemble(start_world("--trust-wrapper", "--bind=none", layout=layout, script=RANK))
+    job.await_attempt(*THREE)
+    job.cluster.json("drain", "2", "--force")
+    job.expect(lambda: job.rows()["m.02"]["state"] == "short")
+    for node in range(3):
+        os.kill(job.world.launcher_pid(node), signal.SIGUSR1)
+    job.expect(lambda: job.output().count("was warned") == 4)
+    job.let_exit("m.00", "m.01")
+    assert job.pset("start", "later", "--ranks=2", "--wait=1m").returncode == 0
+    job.await_attempt("later")
+    job.expect(lambda: all(f"m.02/{rank} was warned" in job.output() for rank in (0, 1)))
+    job.let_exit("m.02", "later")
+    assert (job.wait("m.02"), job.wait("later")) == (0, 0)
+    assert job.output().count("was warned") == 6
+
+
+def test_a_slot_that_comes_back_unmet_after_a_swap_has_not_finished(start_world):
+    script = """[ $PSET_WORLD_RANK = 0 ] && exit 0
+                [ $PSET_RESTARTS -ge 3 ] && echo "rank 1 has run" && exit 0
+                [ $PSET_RESTARTS = 2 ] && touch third && until [ -e go ]; do sleep 0.05; done
+                kill -9 $$"""
+    # Rank 0 finishes during this check, which comes before node 1 asks for the swap.
+    check = "[ ${PSET_DIR##*/} != node1 ] || ! [ -e go ] || sleep 0.5"
+    job = Ensemble(start_world("--trust-wrapper", "--bind=none", "--nodes=2", "--slots=1",
+                               "--spare-nodes=1", "--health-check", check, layout=members(1),
+                               script=script))
+    job.expect(lambda: (job.folder / "third").exists() and job.cluster.status()["spares"] == 1)
+    spare = job.world.launcher_pid(2)
+    os.kill(spare, signal.SIGSTOP)
+    try:
+        job.write("go", "")
+        job.expect(lambda: job.rows()["m.00"]["nodes"] == "0,2")
+    finally:
+        os.kill(spare, signal.SIGKILL)
+    assert job.status() == 0, job.errors()
+    assert "rank 1 has run" in job.output()
 
 
 def test_a_failure_stops_the_others_if_the_layout_says_so(start):

@@ -81,5 +81,17 @@ TEST_F(OneOfMany, OneNodesDoubtOutweighsTheOthersFinish) {
   EXPECT_EQ(meet(doubt), "end:74");
 }
 
+TEST_F(OneOfMany, AFinishCountsOnlyIfNoSlotCanHaveBeenAwayMeanwhile) {
+  for (const uint64_t version : {2, 3}) {
+    machine_ = Machine({.is_one_of_many = true});
+    World world{.set = {"m", Version(1)}, .nodes = {0, 1}, .local = {{.rank = 0}}};
+    EXPECT_EQ(step(Met{world}), "start");
+    EXPECT_EQ(step(RanksGone{}), "arrive");
+    world.set.version = Version(version);
+    world.restarts = 1;
+    EXPECT_EQ(step(Met{world, {Kind::kFinished}}), version == 2 ? "end:0" : "say start");
+  }
+}
+
 }  // namespace
 }  // namespace pset::launch
