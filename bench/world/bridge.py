@@ -36,6 +36,7 @@ ipv6=/proc/sys/net/ipv6/conf/eth0
 ip link set lo up; ip address add $address/24 dev eth0; ip link set eth0 up
 [ -z "$gateway" ] || ip route add default via $gateway
 export PSET_JOB=lost-node PSET_ALLOW_UNNAMED=1 OMPI_MCA_mpi_yield_when_idle=1
+export BENCH_RECORDS=$PWD/records BENCH_NODE=${name#node}
 psetd --dir $PWD/$name --listen $address --hosts-file hosts --key key 2>$name.log &
 pset launch --dir $PWD/$name "$@"
 wait
@@ -152,22 +153,27 @@ class Job(contextlib.ExitStack):
         self.world: list[Rank] = []
 
     def begin(self, subnets: Optional[Sequence[int]] = None) -> None:
+        self.boot(f'set = [{{name = "coupled", ranks = "0-{self.size - 1}"}}]', subnets)
+        self.world = self.await_world(0, RigFailed)
+        self.await_spares()
+
+    def boot(self, layout: str, subnets: Optional[Sequence[int]] = None) -> None:
         """`subnets` has each node's subnet, and this namespace then routes between them."""
         options = self.options
         places = subnets or [0] * (options.nodes + options.spares)
         addresses = [f"10.0.{place}.{index + 1}" for index, place in enumerate(places)]
         bridges = {place: self.add_bridge(place, routed=bool(subnets)) for place in set(places)}
         (self.folder / "hosts").write_text("".join(f"{one}\n" for one in addresses))
-        (self.folder / "layout.toml").write_text(
-            f'set = [{{name = "coupled", ranks = "0-{self.size - 1}"}}]')
+        (self.folder / "layout.toml").write_text(layout)
         for index, place in enumerate(places):
             self.nodes.append(Node(self, f"node{index}", addresses[index], bridges[place],
                                    f"10.0.{place}.254" if subnets else ""))
         eventually(lambda: all("waiting" in self.pset("status", node=node).stdout
                                for node in self.nodes), "the daemons wait")
         self.ask("init", "--layout", str(self.folder / "layout.toml"), *shlex.split(options.init))
-        self.world = self.await_world(0, RigFailed)
-        spares = options.spares * options.slots
+
+    def await_spares(self) -> None:
+        spares = self.options.spares * self.options.slots
         eventually(lambda: bool(self.ask("status")[0]["spares"] == spares), "the spares wait")
 
     def add_bridge(self, place: int, routed: bool) -> str:

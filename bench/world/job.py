@@ -21,6 +21,8 @@ BIN = Path(os.environ.get("PSET_BIN", ROOT / "build/bin")).resolve()
 FOLDER = Path("/run")
 # The machine's 4,096 terminals are for all users. Slots beyond these have pipes.
 MOUNTS = f"mount -t tmpfs -o mode=755 none {FOLDER} && mount -t devpts -o max=512 none /dev/pts"
+TASKS_OF_A_NODE = 18  # besides its ranks
+TASKS_OF_A_PHANTOM = 8
 CLONE_NEWNS = 0x20000
 LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -32,10 +34,36 @@ class Shape(NamedTuple):
     phantoms: int = 0
     phantom_slots: int = 0
     nodes_per_rack: int = 1
+    worlds: int = 0  # of equal size, which the layout declares
 
     @property
     def size(self) -> int:
         return self.nodes * self.slots + self.phantoms * self.phantom_slots
+
+    @property
+    def tasks(self) -> int:
+        return ((self.nodes + self.spares) * TASKS_OF_A_NODE + self.nodes * self.slots
+                + self.phantoms * TASKS_OF_A_PHANTOM)
+
+    @property
+    def layout(self) -> str:
+        if self.worlds:
+            return (f'[[world]]\nname = "member"\ncopies = {self.worlds}\nfirst = 0\n'
+                    f"count = {self.size // self.worlds}\n")
+        return f'startup_limit = "20m"\n[[set]]\nname = "world"\nranks = "0-{self.size - 1}"\n'
+
+    def world_of(self, rank: int) -> str:
+        if not self.worlds:
+            return "world"
+        digits = max(2, len(str(self.worlds - 1)))
+        return f"member.{rank * self.worlds // self.size:0{digits}}"
+
+
+def require_process_ids(shape: Shape) -> None:
+    limit = int(Path("/proc/sys/kernel/pid_max").read_text())
+    limit -= int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2])
+    if shape.tasks > limit:
+        sys.exit(f"this takes about {shape.tasks} tasks, and kernel.pid_max leaves {limit}")
 
 
 def isolate() -> None:
@@ -64,12 +92,11 @@ class Job:
         self._pset = programs.resolve() / "pset"
         self._folder = Path(tempfile.mkdtemp(dir=FOLDER))
         self._state = self._folder / "state"
-        self._records = Records(self._folder / "records")
+        self.records = Records(self._folder / "records")
         self._phantoms: list[subprocess.Popen[bytes]] = []
         self._program = Path()
         layout = self._folder / "layout.toml"
-        layout.write_text(
-            f'startup_limit = "20m"\n[[set]]\nname = "world"\nranks = "0-{shape.size - 1}"\n')
+        layout.write_text(shape.layout)
         self._run("up", "--dir", self._state, "--layout", layout, *settings,
                   "--nodes", shape.nodes + shape.spares + shape.phantoms,
                   "--nodes-per-rack", shape.nodes_per_rack)
@@ -85,19 +112,20 @@ class Job:
                 [self._pset, "launch", "--dir", self._dir(node), "--slots", shape.slots,
                  "--max-crashes", 1000, "--bind=none", *flags, *options, "--", program],
                 preexec_fn=mount_own_shared_memory,
-                env=os.environ | {"BENCH_RECORDS": self._records.path, "BENCH_NODE": str(node)})
+                env=os.environ | {"BENCH_RECORDS": self.records.path, "BENCH_NODE": str(node)})
         for number in range(shape.phantoms):
+            first_rank = shape.nodes * shape.slots + number * shape.phantom_slots
             self._phantoms.append(self._start(
                 [BIN / "bench-phantom", self._dir(shape.nodes + shape.spares + number),
-                 shape.nodes + number, shape.nodes * shape.slots + number * shape.phantom_slots,
-                 shape.phantom_slots]))
+                 shape.nodes + number, first_rank, shape.phantom_slots,
+                 shape.world_of(first_rank)]))
         return began
 
     def daemon(self, node: int) -> int:
         return int((self._dir(node) / "pid").read_text())
 
     def status(self) -> Any:
-        return json.loads(self._ask("status"))
+        return json.loads(self.ask("status"))
 
     def logged_ns(self) -> dict[str, float]:
         """When the log's last entry of each kind was made."""
@@ -129,7 +157,7 @@ class Job:
         return struck
 
     def await_world(self) -> list[Record]:
-        return self._records.await_world(self.shape.nodes * self.shape.slots, self._check_awaited)
+        return self.records.await_world(self.shape.nodes * self.shape.slots, self._check_awaited)
 
     def accept(self, world: list[Record]) -> None:
         """Raises unless that is a right successor of the last world."""
@@ -155,7 +183,7 @@ class Job:
             raise Wrong(f"launchers have exited with {statuses}")
 
     def end(self) -> None:
-        self._ask("end")
+        self.ask("end")
         for launcher in self.launchers.values():
             launcher.wait(PATIENCE_S)
 
@@ -169,15 +197,15 @@ class Job:
                           *(line[:200] for line in log[-20:])])
 
     def _entries(self) -> list[Any]:
-        return list(map(json.loads, self._ask("log", "--all").splitlines()))
+        return list(map(json.loads, self.ask("log", "--all").splitlines()))
 
     def _check_awaited(self) -> None:
-        self._check_running()
+        self.check_running()
         awaited = self.world[0].world + 1 if self.world else 0
         if (self._folder / "output").read_text().count("pset: restarting") > awaited:
             raise Wrong(f"world {awaited} has been replaced without a fault")
 
-    def _check_running(self) -> None:
+    def check_running(self) -> None:
         for process in [*self.launchers.values(), *self._phantoms]:
             if process.poll() is not None:
                 raise Wrong(f"{process.args!r} has exited with {process.returncode}")
@@ -193,5 +221,5 @@ class Job:
     def _run(self, *words: object) -> str:
         return subprocess.check_output([str(self._pset), *map(str, words)], text=True)
 
-    def _ask(self, *words: str) -> str:
+    def ask(self, *words: str) -> str:
         return self._run(*words, "--json", "--dir", self._dir(min(self.launchers, default=0)))

@@ -1,5 +1,6 @@
-// bench-phantom DIR NODE FIRST_RANK SLOTS: holds a launcher's slots, and gives each world's fences
-// what its stand-ins would have put. It starts no rank, so real launchers can be in a huge world.
+// bench-phantom DIR NODE FIRST_RANK SLOTS WORLD: holds a launcher's slots, and gives that world's
+// fences what its stand-ins would have put. It starts no rank, so real launchers can be in a huge
+// job.
 #include <poll.h>
 
 #include <array>
@@ -20,14 +21,15 @@ void must(pset_status status) {
 
 class Phantom {
  public:
-  Phantom(std::string dir, int node, int first_rank, int slots)
-      : dir_(std::move(dir)), node_(node), slots_(slots) {
+  Phantom(std::string dir, int node, int first_rank, int slots, std::string world)
+      : dir_(std::move(dir)), world_(std::move(world)), node_(node), slots_(slots) {
     pset_options options{.directory = dir_.c_str(), .role = PSET_ROLE_LAYOUT};
     std::vector<pset_request*> requests(slots);
+    const std::string contact = "pset launch --set " + world_;
     pset_use_family("pset launch");
     for (int slot = 0; slot < slots; ++slot) {
       options.rank = first_rank + slot;
-      options.contact = slot == 0 ? "pset launch --set world" : nullptr;
+      options.contact = slot == 0 ? contact.c_str() : nullptr;
       must(pset_attach_start(&options, PSET_FOREVER, &slots_[slot], &requests[slot]));
     }
     for (pset_request* request : requests) must(pset_finish(request, nullptr));
@@ -37,7 +39,7 @@ class Phantom {
     meet();
     const uint64_t stamp = pset_set_stamp(met_.set);
     fence::Client fences =
-        fence::Client::open(dir_, {{"world", Version(pset_set_version(met_.set))}, stamp}).value();
+        fence::Client::open(dir_, {{world_, Version(pset_set_version(met_.set))}, stamp}).value();
     for (int fence = 0; fence < 2 && fences.give(part(fence, stamp)); ++fence) {
       auto taken = fences.take();
       while (taken && !*taken && wait_while_current(fences.descriptor())) taken = fences.take();
@@ -49,7 +51,7 @@ class Phantom {
   void meet() {
     std::vector<pset_request*> requests;
     for (pset_process* slot : slots_) {
-      must(pset_rebuild_start(slot, "world", PSET_NO_VALUE, 0, PSET_FOREVER,
+      must(pset_rebuild_start(slot, world_.c_str(), PSET_NO_VALUE, 0, PSET_FOREVER,
                               &requests.emplace_back()));
     }
     for (pset_request* request : requests) {
@@ -77,6 +79,7 @@ class Phantom {
   }
 
   std::string dir_;
+  std::string world_;
   int node_;
   std::vector<pset_process*> slots_;
   pset_result met_{};
@@ -86,8 +89,9 @@ class Phantom {
 }  // namespace pset
 
 int main(int argc, char** argv) try {
-  if (argc != 5) throw std::invalid_argument("give DIR NODE FIRST_RANK SLOTS");
-  pset::Phantom phantom(argv[1], std::stoi(argv[2]), std::stoi(argv[3]), std::stoi(argv[4]));
+  if (argc != 6) throw std::invalid_argument("give DIR NODE FIRST_RANK SLOTS WORLD");
+  pset::Phantom phantom(argv[1], std::stoi(argv[2]), std::stoi(argv[3]), std::stoi(argv[4]),
+                        argv[5]);
   while (true) phantom.serve_a_world();
 } catch (const std::exception& error) {
   std::fprintf(stderr, "phantom: %s\n", error.what());

@@ -16,6 +16,7 @@ struct Record {
   int64_t main_ns;
   int64_t fenced_ns; /* the fences of MPI_Init are over */
   int64_t ready_ns;  /* it has its addresses, or has left its first collective */
+  int64_t copy;      /* which of a job's many worlds it is in */
 };
 
 static inline int64_t now_ns(void) {
@@ -34,7 +35,8 @@ static inline struct Record begin_record(void) {
   return (struct Record){.world = number_in("PSET_RESTARTS"),
                          .node = number_in("BENCH_NODE"),
                          .pid = getpid(),
-                         .main_ns = now_ns()};
+                         .main_ns = now_ns(),
+                         .copy = number_in("PSET_WORLD_COPY")};
 }
 
 static inline void finish_record(struct Record* record) {

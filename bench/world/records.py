@@ -7,7 +7,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Callable, NamedTuple
 
-FORMAT = struct.Struct("8q")
+FORMAT = struct.Struct("9q")
 PATIENCE_S = 300
 NEWS_INTERVAL_S = 15
 
@@ -25,6 +25,7 @@ class Record(NamedTuple):
     main_ns: int
     fenced_ns: int
     ready_ns: int
+    copy: int
 
 
 class Records:
@@ -34,6 +35,14 @@ class Records:
         self._read = 0
         self._worlds: dict[int, list[Record]] = defaultdict(list)
 
+    def take_news(self) -> list[Record]:
+        with self.path.open("rb") as file:
+            file.seek(self._read)
+            news = file.read()
+        news = news[:len(news) - len(news) % FORMAT.size]
+        self._read += len(news)
+        return list(map(Record._make, FORMAT.iter_unpack(news)))
+
     def await_world(self, ranks: int, check: Callable[[], None]) -> list[Record]:
         """Those of the next world in which so many ranks have started, by rank. `check` raises if
         there will be none."""
@@ -42,12 +51,7 @@ class Records:
         while time.monotonic() < deadline:
             time.sleep(0.1)
             check()
-            with self.path.open("rb") as file:
-                file.seek(self._read)
-                news = file.read()
-            news = news[:len(news) - len(news) % FORMAT.size]
-            self._read += len(news)
-            for record in map(Record._make, FORMAT.iter_unpack(news)):
+            for record in self.take_news():
                 self._worlds[record.world].append(record)
             for world, records in self._worlds.items():
                 if len(records) >= ranks:
