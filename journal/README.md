@@ -79,6 +79,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [the-launchers-rules](the-launchers-rules.md): Which process is the program, and what a rank leaves running.
 - [one-verdict](one-verdict.md): One verdict for each rank.
 - [slow-nodes](slow-nodes.md): Naming a slow node.
+- [dead-ports](dead-ports.md): Swapping a node whose ranks have lost their network.
 - [retries-and-bad-nodes](retries-and-bad-nodes.md): Failed restarts and bad nodes.
 - [hangs](hangs.md): Noticing a hang.
 - [a-runner-for-each-world](a-runner-for-each-world.md): How one launcher runs many worlds on one pool of slots.

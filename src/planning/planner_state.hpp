@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "planning/dead_ports.hpp"
 #include "planning/inbox.hpp"
 #include "planning/meetings.hpp"
 #include "planning/startup.hpp"
@@ -32,6 +33,7 @@ struct PlannerState {
   Inbox inbox;
   Meetings meetings;
   Vigils vigils;
+  DeadPorts dead_ports;
   // The meeting limit spares these for a while longer, since they have yet to hear and to come.
   Lately<Bitmap> unready{ahead.layout().meeting_limit / 4};
   Lately<IdSet> excused{std::max<Duration>(ahead.layout().meeting_limit, std::chrono::seconds(1))};

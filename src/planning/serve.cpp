@@ -301,8 +301,9 @@ class Server {
   }
 
   Result<> carry_out(const Request& request, const Swap& swap) {
-    if (Result<> checked = check_world(request, swap.world); !checked) return checked;
     if (Result<> checked = check_reason(swap.reason); !checked) return checked;
+    if (swap.reason.starts_with(kDeadPortReason)) return drain_for_dead_port(request, swap);
+    if (Result<> checked = check_world(request, swap.world); !checked) return checked;
     if (!directory_.declares_worlds() || swap.of_node) return drain_suspect(request, swap);
     if (is_suspected_by_another(request.node, swap.world.name, directory_) &&
         drain_suspect(request, swap)) {
@@ -321,14 +322,35 @@ class Server {
     if (would_shrink(request.node, directory_)) return fail(PSET_CONFLICT, "a set would shrink");
     if (moment_.now < state_.no_swap_until)
       return fail(PSET_CONFLICT, "swapping other nodes has not helped");
-    // An operator's drain must not become one that pset may lift.
-    const std::string reason = directory_.drained().test(request.node) ? "" : swap.reason;
-    Result<> drained = carry_out(request, Drain{.node = request.node,
-                                                .reason = reason,
-                                                .crashes = swap.crashes,
-                                                .crashes_of = swap.world.name});
+    Result<> drained = drain_for(request, swap);
     if (!drained && batch_.free_suspects()) state_.no_swap_until = moment_.now + kSwapRest;
     return drained;
+  }
+
+  // A port is dead whichever attempt is running, and whatever earlier suspicions have come to.
+  Result<> drain_for_dead_port(const Request& request, const Swap& swap) {
+    if (request.node.value >= kMaxNodes)
+      return fail(PSET_BAD_ARGUMENT, "there is no node {}", request.node.value);
+    // To swap only some would restart the world on a dead network, which it might have outwaited.
+    const auto judge = [&](const Bitmap& nodes) {
+      return check_isolated(nodes, directory_).and_then([&] {
+        return check_drain(nodes, directory_, state_.startup, batch_.spare_picker(),
+                           moment_.wall_time, batch_.spent());
+      });
+    };
+    return state_.dead_ports.report(request.node, moment_.now, judge).and_then([&]() -> Result<> {
+      if (would_shrink(request.node, directory_)) return fail(PSET_CONFLICT, "a set would shrink");
+      return drain_for(request, swap);
+    });
+  }
+
+  Result<> drain_for(const Request& request, const Swap& swap) {
+    // An operator's drain must not become one that pset may lift.
+    const std::string reason = directory_.drained().test(request.node) ? "" : swap.reason;
+    return carry_out(request, Drain{.node = request.node,
+                                    .reason = reason,
+                                    .crashes = swap.crashes,
+                                    .crashes_of = swap.world.name});
   }
 
   Result<> carry_out(const Request& request, const Keep& keep) {

@@ -75,4 +75,12 @@ std::set<AnyIp> connected_addresses() {
   return addresses;
 }
 
+std::set<std::string> open_verbs_devices() {
+  std::set<std::string> names;
+  for (const OpenFile& file : open_files(getpid())) {
+    if (file.target.starts_with("/dev/infiniband/")) names.insert(fs::path(file.target).filename());
+  }
+  return names;
+}
+
 }  // namespace pset::launch

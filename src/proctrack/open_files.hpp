@@ -18,4 +18,7 @@ namespace pset::launch {
 // The addresses at both ends of their TCP connections to other machines.
 [[nodiscard]] std::set<AnyIp> connected_addresses();
 
+// The RDMA devices that they have open, by such names as "uverbs0".
+[[nodiscard]] std::set<std::string> open_verbs_devices();
+
 }  // namespace pset::launch

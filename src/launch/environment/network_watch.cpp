@@ -27,17 +27,19 @@ AnyIp ip_in(const sockaddr& name) {
   return AnyIp::from(AF_INET6, &reinterpret_cast<const sockaddr_in6&>(name).sin6_addr);
 }
 
-// Calls `visit(const ifaddrs&, AnyIp)` for each address that is not link-local.
+// Calls `visit(const ifaddrs&, AnyIp)` for each address that is not link-local. False if the
+// look has failed.
 template <class Visit>
-void for_each_address(Visit visit) {
+bool for_each_address(Visit visit) {
   ifaddrs* first = nullptr;
-  getifaddrs(&first);
+  if (getifaddrs(&first) != 0) return false;
   const std::unique_ptr<ifaddrs, FreeWith<freeifaddrs>> owner(first);
   for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
     const int family = one->ifa_addr != nullptr ? one->ifa_addr->sa_family : AF_UNSPEC;
     if (family != AF_INET && family != AF_INET6) continue;
     if (const AnyIp ip = ip_in(*one->ifa_addr); !ip.is_link_local()) visit(*one, ip);
   }
+  return true;
 }
 
 unsigned bits_in(const sockaddr& mask) {
@@ -75,12 +77,33 @@ Interfaces::Interfaces()
 }
 
 void Interfaces::survey() {
-  interfaces_.clear();
-  for_each_address([&](const ifaddrs& one, const AnyIp& address) {
-    Interface& interface = interfaces_[if_nametoindex(one.ifa_name)];
+  connected_.reset();
+  std::map<unsigned, Interface> found;
+  const bool has_looked = for_each_address([&](const ifaddrs& one, const AnyIp& address) {
+    Interface& interface = found[if_nametoindex(one.ifa_name)];
+    const std::string_view label = one.ifa_name;  // of an alias, such as "eth0:1"
+    interface.name = label.substr(0, label.find(':'));
     interface.is_running = (one.ifa_flags & IFF_RUNNING) != 0;
     interface.subnets.push_back({address, bits_in(*one.ifa_netmask)});
   });
+  // Without a descriptor to spare, every port would seem to be gone. No interface has index 0.
+  is_stale_ = !has_looked || found.contains(0);
+  if (is_stale_) return;
+  interfaces_ = std::move(found);
+  ++surveys_;
+}
+
+std::map<std::string, std::vector<Subnet>> Interfaces::running() const {
+  std::map<std::string, std::vector<Subnet>> running;
+  for (const auto& [index, interface] : interfaces_) {
+    if (interface.is_running) running.emplace(interface.name, interface.subnets);
+  }
+  return running;
+}
+
+const std::set<AnyIp>& Interfaces::connected() {
+  if (!connected_) connected_ = connected_addresses();
+  return *connected_;
 }
 
 bool Interfaces::take_change(std::span<const uint32_t> nodes) {
@@ -95,14 +118,15 @@ bool Interfaces::take_change(std::span<const uint32_t> nodes) {
       read(*message, changed);
     }
   }
-  if (changed.empty() && !has_lost_news) return false;
-  survey();
+  const bool has_news = !changed.empty() || has_lost_news;
+  if (has_news || is_stale_) survey();
+  if (!has_news) return false;
   return has_lost_news || may_concern_ranks(changed, nodes);
 }
 
 // MPI may have another network than the daemons, and only its connections show which.
 bool Interfaces::may_concern_ranks(const std::vector<Subnet>& changed,
-                                   std::span<const uint32_t> nodes) const {
+                                   std::span<const uint32_t> nodes) {
   const auto is_changed = [&](const AnyIp& ip) {
     unsigned nearest = 0;  // a wider route carries nothing to a subnet that is attached
     for (const auto& [index, interface] : interfaces_) {
@@ -114,7 +138,7 @@ bool Interfaces::may_concern_ranks(const std::vector<Subnet>& changed,
         changed, [&](const Subnet& subnet) { return subnet.holds(ip) && subnet.bits >= nearest; });
   };
   if (has_fabric() || std::ranges::any_of(nodes, is_changed, AnyIp::from_v4)) return true;
-  const std::set<AnyIp> used = connected_addresses();
+  const std::set<AnyIp>& used = connected();
   return used.empty() || std::ranges::any_of(used, is_changed);
 }
 

@@ -4,7 +4,10 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/descriptor.hpp"
@@ -22,21 +25,31 @@ class Interfaces {
   // True if a way that the ranks may need has come or gone since the last call, however briefly.
   // `nodes` has the addresses of their world's daemons. It does not wait.
   [[nodiscard]] bool take_change(std::span<const uint32_t> nodes);
+  // The addresses of each interface that is up and has a carrier, by its name.
+  [[nodiscard]] std::map<std::string, std::vector<Subnet>> running() const;
+  // running() changes only when this count does.
+  [[nodiscard]] uint64_t surveys() const { return surveys_; }
+  // As connected_addresses(), which walks the kernel's whole table, but once at most for a survey.
+  [[nodiscard]] const std::set<AnyIp>& connected();
 
  private:
   struct Interface {
+    std::string name;
     bool is_running = false;
     std::vector<Subnet> subnets;
   };
 
   void survey();
   [[nodiscard]] bool may_concern_ranks(const std::vector<Subnet>& changed,
-                                       std::span<const uint32_t> nodes) const;
+                                       std::span<const uint32_t> nodes);
   // Adds the subnets to which the message changes the way.
   void read(const nlmsghdr& message, std::vector<Subnet>& changed);
 
   Descriptor news_;
   std::map<unsigned, Interface> interfaces_;  // with an address, by index
+  std::optional<std::set<AnyIp>> connected_;
+  uint64_t surveys_ = 0;
+  bool is_stale_ = false;  // the last survey has failed
 };
 
 // Whether this address of ours is on a virtual cable, as in a container or a network namespace.

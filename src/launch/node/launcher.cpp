@@ -6,7 +6,9 @@
 #include "directory/job_status.hpp"
 #include "launch/environment/linked_libraries.hpp"
 #include "launch/environment/network_watch.hpp"
+#include "launch/environment/port_watch.hpp"
 #include "launch/membership/quorum_watch.hpp"
+#include "launch/node/dead_port_report.hpp"
 #include "launch/node/final_status.hpp"
 #include "launch/node/setup.hpp"
 #include "launch/node/world_runners.hpp"
@@ -135,12 +137,24 @@ class Launcher {
     for (const auto& runner : runners_)
       ips.insert(ips.end(), runner->world().ips.begin(), runner->world().ips.end());
     const bool has_flapped = interfaces_.take_change(ips);
+    look_for_dead_port();
     const Result<Scratch::Damage> damage = services_.scratch.restore();
     if (!damage) tell_all(Unfit{damage.error().message});
     for (const auto& runner : runners_) {
       if (has_flapped) runner->note_flap();
       if (damage && *damage != Scratch::Damage::kNone) runner->note_damage(*damage);
     }
+  }
+
+  void look_for_dead_port() {
+    const Time now = current_time();
+    ports_.serve(now, interfaces_);
+    const SetName* world = nullptr;
+    for (const auto& runner : runners_) {
+      if (runner->has_ranks() && !quit_) world = &runner->world().set;
+    }
+    port_report_.serve(now, ports_.dead_port(), world);
+    for (const auto& runner : runners_) runner->await_port(port_report_.awaits_verdict(now));
   }
 
   void tell_all(const Event& event) {
@@ -262,6 +276,8 @@ class Launcher {
   FenceCommand fence_command_{plan_, output_, supervision_};
   PeerWatch peers_{plan_};
   Interfaces interfaces_;
+  PortWatch ports_;
+  DeadPortReport port_report_{plan_, output_};
   Bystander bystander_;
   JobObserver job_{plan_, events_};
   SlotPool pool_{plan_, job_};

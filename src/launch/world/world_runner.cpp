@@ -69,8 +69,13 @@ void WorldRunner::gather(Time start_until) {
   look_for_locks(current_time());
 }
 
-// Both go before the failures that they may explain.
+// These go before the failures that they may explain.
 void WorldRunner::note_flap() { events_.emplace_front(Flapped{}); }
+
+void WorldRunner::await_port(bool awaits) {
+  awaits_port_ = awaits;
+  if (awaits && step_ == Step::kRunning) note_flap();
+}
 
 void WorldRunner::note_damage(Scratch::Damage damage) {
   crew_.note_damage(damage);
@@ -273,7 +278,8 @@ void WorldRunner::serve_watchdog() {
 // Ranks of the MPI library start all the same, and wait for the fence in their rebuild.
 void WorldRunner::hold_back_new_ranks(Lease& lease) {
   awaits_fence_ = node_.fence_command.holds_up_ranks(lease);
-  if (!gate_.is_open() || (awaits_fence_ && !plan_.in_place)) lease.clear_at = kNever;
+  if (!gate_.is_open() || awaits_port_ || (awaits_fence_ && !plan_.in_place))
+    lease.clear_at = kNever;
 }
 
 // Notes what the event means for the runner, and adds what only the runner knows.

@@ -66,6 +66,8 @@ class WorldRunner {
   // Takes what has befallen the whole node.
   void take(Event event) { membership_->hear(std::move(event)); }
   void note_flap();
+  // While a dead port may yet get the node swapped, it explains any failure, and no rank starts.
+  void await_port(bool awaits);
   void note_damage(Scratch::Damage damage);
   // The bystander has told whether a signal to the launcher went to the ranks too.
   void pass_signal_on(int signal, Time sent_to_all);
@@ -75,6 +77,7 @@ class WorldRunner {
 
   [[nodiscard]] const std::string& name() const { return plan_.set; }
   [[nodiscard]] Output& output() { return output_; }
+  [[nodiscard]] bool has_ranks() const { return crew_.has_ranks(); }
   [[nodiscard]] Step step() const { return step_; }
   // Only after kRunning.
   [[nodiscard]] const Quit& quit() const { return quit_; }
@@ -146,6 +149,7 @@ class WorldRunner {
   std::set<int> owed_to_crew_;  // signals, until the bystander has told who else had them
   Time look_for_locks_at_;
   bool awaits_fence_ = false;                    // by the last Tick
+  bool awaits_port_ = false;                     // see await_port()
   bool was_port_taken_ = false;                  // as the last world began
   bool were_ranks_cut_short_ = false;            // in the last world
   bool has_ended_ = false;                       // the Machine has been given a JobEnded
