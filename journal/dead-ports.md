@@ -27,7 +27,7 @@ The kind of `Swap` is told by the beginning of its reason. A field would be plai
 
 ## What was tried
 
-`test_launch_dead_ports.py` pulls a cable between network namespaces, under eight stacks over TCP.
+`test_launch_dead_ports.py` pulls a cable between network namespaces, under eight stacks over TCP, and under the MPI library.
 
 RDMA ran in four machines under qemu, with Debian's Linux 6.1 and Soft-RoCE: three with a rank each, and a spare. Node 1's second link lost
 its carrier for good. Each row is one run, on shared cores, and each ended with status 0 and the right sum. That rig is not in this repository.
@@ -39,8 +39,12 @@ its carrier for good. Each row is one run, on shared cores, and each ended with 
 | MPICH 4.3, libfabric verbs | 10.0 s |
 | MPICH 5.0, UCX rc | 7.8 s |
 
+With Open MPI 5.0 and UCX rc, the switch also dropped node 1's packets while its carrier stayed. After 12 s of that the world restarted and ended rightly.
+When it lasted for good, the job ended with 124 and the spare was never used.
+
 The first version read `/proc/net/tcp` a second time at each loss. One read walks the kernel's whole table, which took 47 ms here, and up to
-1.7 s beside twelve spinning ranks on two cores. In 2 of about 40 such runs the launcher then passed for frozen. The two uses now share one read.
+1.7 s beside twelve spinning ranks on two cores. Two of about 50 such runs failed, and the one whose log was kept shows that the launcher passed for frozen.
+The two uses now share one read, which still takes place in the launcher's loop. The tests have a process timeout of 60 s for that reason.
 
 ## What is left
 

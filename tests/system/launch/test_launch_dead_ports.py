@@ -7,7 +7,7 @@ import subprocess
 
 import by_hand
 import pytest
-from harness import eventually
+from harness import BIN, eventually
 from launched_nodes import Nodes
 from test_launch_broken_connections import stack  # noqa: F401
 
@@ -116,6 +116,19 @@ def test_the_node_whose_port_is_dead_is_swapped(machines, probe):
 def test_it_is_swapped_under_ucx_and_libfabric_too(machines, stack, request):  # noqa: F811
     program, settings = stack
     lose_one_port(machines(4).run(program, settings | ON_FAST), request.node.callspec.id)
+
+
+@pytest.mark.skipif(not (BIN / "mpi-hangs").exists(), reason="Open MPI 5 is missing")
+def test_it_is_swapped_under_the_mpi_library_whose_other_ranks_live_on(machines):
+    nodes = machines(4).run(BIN / "mpi-hangs", ON_FAST)
+    nodes.await_words("coupled@1", 3)
+    nodes.await_spares(1)
+    nodes.set_carrier("fast", [2], "down")
+    nodes.await_words("holds", 6)
+    assert "its ranks have lost the network port fast" in nodes.pset("log")
+    assert nodes.job.status(4)["drained"] == "1"
+    for survivor in "rank 0: holds 0", "rank 2: holds 2":
+        assert nodes.output().count(survivor) == 2, nodes.output()
 
 
 @pytest.mark.parametrize("probe", ["open-mpi-4"], indirect=True)
