@@ -1,5 +1,4 @@
 find_package(Threads REQUIRED)
-find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
 add_library(pset_fmt_headers INTERFACE IMPORTED)  # src/base compiles their code
 target_include_directories(pset_fmt_headers INTERFACE

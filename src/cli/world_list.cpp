@@ -44,7 +44,8 @@ std::string explain_end(const WorldRecord& world) {
 }
 
 bool answers_to(const WorldRecord& world, const std::string& name) {
-  return world.name() == name || (!name.empty() && world.terms.group == name);
+  return world.name() == name ||
+         (!name.empty() && world.terms.group == name && world.name().starts_with(name + '.'));
 }
 
 Failure no_declared_worlds() {

@@ -105,6 +105,12 @@ class Survey {
     for (auto& [why, spares] : unusable) reserves_.unusable.push_back(std::move(spares));
   }
 
+  [[nodiscard]] bool has_too_few_spares(ProcessId former) const {
+    const WorldRecord* world = directory_.world_of(former);
+    const SetPointer set = world != nullptr ? directory_.view().find(world->name()) : nullptr;
+    return set && set->members.vacancies() > reserves_.usable;
+  }
+
   [[nodiscard]] Unfilled why_vacant(ProcessId former, const std::optional<CrashBar>& bar) {
     if (directory_.processes().departure(former) == Cause::kLeft) return Unfilled::kLeft;
     if (bar) return bar->allows_none() ? Unfilled::kCrashes : Unfilled::kCrashesThere;
@@ -112,7 +118,8 @@ class Survey {
     if (need.own_process) return Unfilled::kNobodyCame;
     if (directory_.spare_count() == 0) return Unfilled::kNoSpare;
     if (stock_.empty()) return Unfilled::kSparesUnusable;
-    if (can_meet(need)) return Unfilled::kPending;
+    if (can_meet(need))
+      return has_too_few_spares(former) ? Unfilled::kTooFewSpares : Unfilled::kPending;
     return can_meet(of_any_launch(need)) ? Unfilled::kOtherLaunch : Unfilled::kOtherFamily;
   }
 
@@ -179,6 +186,8 @@ std::string_view to_string(Unfilled why) {
              "from";
     case Unfilled::kLeft:
       return "its process left, so only a publish fills it";
+    case Unfilled::kTooFewSpares:
+      return "the spares are too few to make its world whole";
     case Unfilled::kPending:
       return "a spare is about to take it";
   }

@@ -31,7 +31,8 @@ enum class Unfilled : uint8_t {
   kPending,         // a spare is there, and the next repair will use it
   kOtherFamily,     // the usable spares are all of another
   kCrashesThere,    // it has crashed too often, and takes a spare only where it has not
-  kNobodyCame       // it waits for its own process
+  kNobodyCame,      // it waits for its own process
+  kTooFewSpares     // its world takes spares only if they make it whole
 };
 
 // Vacant ranks of one set that is not a union.

@@ -28,7 +28,7 @@ struct WorldTerms {
   bool service = false;          // the job does not wait for this world's end
   bool ends_job = false;         // if the world fails: on_error = "end-job"
   WorldLimits limits;
-  std::string group;  // the name of the [[world]] that it is a copy of; otherwise empty
+  std::string group;  // the world or [[world]] that it is a copy of, or is like; otherwise empty
   bool operator==(const WorldTerms&) const = default;
   PSET_FIELDS(set, program, copy, parameter, service, ends_job, limits, group)
 };

@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <array>
 #include <initializer_list>
 
 #include "base/duration.hpp"
@@ -19,6 +20,9 @@ struct Mistake {
   std::string message;
 };
 
+constexpr std::array<std::string_view, 4> kTopKeys{"startup_limit", "meeting_limit", "spares",
+                                                   "end"};
+
 // One TOML table. Each reader gives nothing if the key is absent, and throws if its value is wrong.
 class Table {
  public:
@@ -32,6 +36,9 @@ class Table {
   void allow_only(std::initializer_list<std::string_view> keys) const {
     for (const auto& [key, value] : table_) {
       if (std::ranges::find(keys, key.str()) != keys.end()) continue;
+      // TOML gives a key at the file's end to the last table.
+      if (std::ranges::count(kTopKeys, key.str()) > 0)
+        refuse(key.str(), "it belongs at the top of the file, above every [[set]] and [[world]]");
       refuse(key.str(), fmt::format("unknown key; the keys here are {}", fmt::join(keys, ", ")));
     }
   }

@@ -64,6 +64,15 @@ admin::Status fresh_status(const Daemon& daemon, std::string& world) {
   return must(admin::call(daemon.dir, admin::GetStatus{.world = world}));
 }
 
+// For the commands that can also work on a folder, which is all that is left of an ended job.
+Daemon find_job_or_name_folder(const Context& context) try {
+  return find_job(context.dir);
+} catch (const Failure& failure) {
+  if (failure.status() != PSET_UNREACHABLE) throw;
+  throw Failure(PSET_UNREACHABLE, "{}; without a job, give --in DIR/WORLD, for --flush DIR",
+                failure.what());
+}
+
 struct KeptOptions {
   std::string world;
   std::string in;
@@ -82,7 +91,7 @@ int list_folder(const Context& context, const KeptOptions& options) {
 int kept(const Context& context, const KeptOptions& options) {
   if (!options.in.empty()) return list_folder(context, options);
   std::string world = options.world;
-  const admin::Status status = fresh_status(find_job(context.dir), world);
+  const admin::Status status = fresh_status(find_job_or_name_folder(context), world);
   const FlushState& disk = status.flush;
   Json result{{"committed", nullptr},
               {"flushed", nullptr},
@@ -156,7 +165,7 @@ struct RejectOptions {
 
 // Gives the number from which the world goes on.
 std::optional<int64_t> reject_in_job(const Context& context, const RejectOptions& options) {
-  const Daemon daemon = find_job(context.dir);
+  const Daemon daemon = find_job_or_name_folder(context);
   std::string world = options.world;
   admin::Status status = fresh_status(daemon, world);
   require_flush(status.flush, world);

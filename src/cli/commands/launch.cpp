@@ -132,12 +132,6 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.exported = std::move(exported);
   plan.long_pmi_lines = launch::read_long_pmi_lines(plan.programs);
   if (is_loopback(ip_of(status.host.address))) plan.shared_cores = core_count();
-  const std::filesystem::path helper = program_beside_us("pset-pmix");
-  if (exists(helper)) plan.pmix_helper = helper;
-  if (plan.in_place && plan.pmix_helper.empty()) {
-    throw Failure(PSET_BAD_ARGUMENT, "a program that is linked to the MPI library needs {}",
-                  helper.string());
-  }
   const std::filesystem::path mend = program_beside_us("pset-preload.so");
   if (flags.preloads && exists(mend)) plan.preload = mend;
   const std::filesystem::path libpmi = program_beside_us("../lib/pset/pmi/libpmi.so.0");

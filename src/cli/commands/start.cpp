@@ -42,13 +42,14 @@ StartWorld request_for(const StartOptions& options, const std::vector<WorldRecor
         worlds, [&](const WorldRecord& world) { return answers_to(world, options.like); });
     if (model == worlds.end()) throw unknown_world(options.like, worlds);
     terms = model->terms;
+    // The launchers may have a --program for the model by this name.
+    if (terms.group.empty()) terms.group = model->name();
     if (request.ranks == 0) request.ranks = model->ranks;
     if (request.ranks == 0)
       throw Failure(PSET_BAD_ARGUMENT, "{} has no ranks yet; give --ranks", model->name());
   }
   terms.set = options.name;
   terms.copy = copy_in(options.name);
-  if (!options.name.starts_with(terms.group + '.')) terms.group.clear();
   terms.program = options.program.value_or(terms.program);
   terms.parameter = options.parameter.value_or(terms.parameter);
   terms.service = terms.service || options.service;

@@ -46,7 +46,8 @@ bool is_daemons_file(const fs::path& path) {
   static const std::regex kNames(
       R"(_pset\..+|(log|archive)(\.damaged\.\d+)?|psetd\.log|)"
       R"((client|admin|fence|supervisor)\.sock|(launcher\.)?pid(\.new)?)");
-  static const std::regex kScratchLinks(R"(launch-[[:alnum:]]{6})");
+  // Early releases named these links with six letters.
+  static const std::regex kScratchLinks(R"(launch-([[:xdigit:]]{16}|[[:alnum:]]{6}))");
   static const std::regex kUnprefixed(R"((launcher\.)?lock|job(\.brief)?|ended|tethers|contested|)"
                                       R"(log\.owner|(log|archive|job|ended)\.new)");
   const std::string name = path.filename();

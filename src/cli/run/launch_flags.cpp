@@ -8,6 +8,7 @@
 #include "base/duration.hpp"
 #include "base/option_values.hpp"
 #include "cli/commands.hpp"
+#include "cli/run/child.hpp"
 #include "cli/words.hpp"
 #include "launch/environment/linked_libraries.hpp"
 #include "launch/environment/mpi_settings.hpp"
@@ -117,6 +118,16 @@ void plan_worlds(launch::Plan& plan, const Layout& layout, const RanksBySet& set
 
 bool is_linked_to_library(const launch::Program& program) {
   return launch::find_program(program.file).map(launch::has_library_note).value_or(false);
+}
+
+// Empty in a build without PMIx, where Open MPI would abort with words that don't name the cause.
+std::filesystem::path pmix_helper_for(const launch::Plan& plan) {
+  std::filesystem::path helper = program_beside_us("pset-pmix");
+  if (exists(helper)) return helper;
+  if (!plan.in_place && std::ranges::none_of(plan.programs, launch::is_linked_to_open_mpi))
+    return {};
+  throw Failure(PSET_BAD_ARGUMENT, "an Open MPI program needs {}; build pset with -DPSET_PMIX=ON",
+                helper.string());
 }
 
 // Turns "16M" into its number of bytes. Returns why it can't, or nothing.
@@ -265,6 +276,7 @@ launch::Plan LaunchFlags::plan(const Layout& layout,
                     .warn_wrapper = warn_wrapper,
                     .trust_wrapper = trust_wrapper};
   plan.in_place = is_linked_to_library(plan.programs[0]);
+  plan.pmix_helper = pmix_helper_for(plan);
   unattended.fill(plan, layout.worlds);
   plan.files = paths.paths();
   for (const LayoutSet& named : layout.sets) plan.layout_sets.push_back(named.name);

@@ -40,7 +40,11 @@ std::vector<std::string> PathFlags::words() const {
 
 void PathFlags::anchor(launch::Program& program) const {
   if (paths_.chdir.empty()) return;
-  const Result<std::string> found = launch::find_program(program.file);
+  // A file that can't be run is anchored too, so that the error is about that file.
+  std::error_code missing;
+  const bool is_here =
+      program.file.find('/') != std::string::npos && std::filesystem::exists(program.file, missing);
+  const Result<std::string> found = is_here ? program.file : launch::find_program(program.file);
   if (!found || found->starts_with('/')) return;
   const std::string file = std::filesystem::absolute(*found).lexically_normal();
   if (program.arguments[0] == program.file) {

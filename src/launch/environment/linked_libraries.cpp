@@ -57,6 +57,10 @@ bool lacks_library(const Program& program) {
   return libraries_of(program).find(" => not found\n") != std::string::npos;
 }
 
+bool is_linked_to_open_mpi(const Program& program) {
+  return !path_in(libraries_of(program), "libopen-pal").empty();
+}
+
 bool read_long_pmi_lines(const std::vector<Program>& programs) {
   return std::ranges::all_of(programs, [](const Program& program) {
     return has_version(path_in(libraries_of(program), "libmpi(?:ch)?"), 12, kFirstLongLineMpich);

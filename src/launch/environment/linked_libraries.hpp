@@ -18,6 +18,8 @@ namespace pset::launch {
 // True if a library of the program's file was missing on this node as the launcher started.
 [[nodiscard]] bool lacks_library(const Program& program);
 
+[[nodiscard]] bool is_linked_to_open_mpi(const Program& program);
+
 // True for MPICH 4.2 and later. Its older relatives abort on a line of over 1 KiB.
 [[nodiscard]] bool read_long_pmi_lines(const std::vector<Program>& programs);
 

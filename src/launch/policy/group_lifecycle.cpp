@@ -42,9 +42,10 @@ const char* describe(RestartCause cause) {
                                              : "pset restart asked for it";
 }
 
+// Among many worlds, a launcher that has just got rank 0 has not seen which nodes the world had.
 std::string cause_of(const Met& met, bool same_shape) {
   if (!met.lost.empty()) return name_losses(met.lost);
-  if (!same_shape) return "its members have changed";
+  if (!same_shape) return "its members have changed; see pset log " + met.world.set.name;
   if (met.least.kind == Kind::kOutOfTouch) return "a node was out of touch";
   if (met.least.kind == Kind::kRestarted) return describe(RestartCause(met.least.status - 1));
   if (met.least.names_a_rank()) return met.least.explain(met.culprit);
@@ -129,8 +130,9 @@ void Machine::on(Met& met) {
   doubtful_until_ = {};
   started_ = clocks_.now;
   if (world_.restarts > 0 && is_spokesman()) {
-    effects_.emplace_back(Say{fmt::format("restarting {} with {} ranks, since {}",
-                                          to_string(world_.set), world_.size(), cause)});
+    effects_.emplace_back(
+        Say{fmt::format("restarting {} with {} rank{}, since {}", to_string(world_.set),
+                        world_.size(), world_.size() == 1 ? "" : "s", cause)});
   }
   effects_.emplace_back(
       StartRanks{met.least.status, retries_.pause(), suspicion_.reason(), crashes_.pack()});

@@ -226,3 +226,9 @@ def test_a_folder_of_a_job_of_one_world_is_resumed_by_a_declared_one(start_world
     assert world.status() == 0, world.errors.read_text()
     assert sorted(world.output.read_text().splitlines()) == [
         f"20 {rank} of world 0 at 20" for rank in range(6)]
+
+
+@pytest.mark.parametrize("command", ["kept", "reject"])
+def test_without_a_job_a_command_points_to_the_folder(tmp_path, command):
+    done = run_pset(command, "m.00", "--dir", tmp_path)
+    assert done.returncode == 1 and "give --in DIR/WORLD" in done.stderr

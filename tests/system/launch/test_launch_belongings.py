@@ -306,3 +306,16 @@ def test_ranks_with_many_threads_behind_a_wrapper_are_not_stopped(start_world, t
         world.cluster.start(["taskset", "-c", core, "sh", "-c", "while :; do :; done"])
     assert world.status() == 0
     assert world.output.read_text().count("continued") == 0
+
+
+def test_the_link_that_a_power_cut_leaves_of_a_launcher_stops_no_later_job(start_world):
+    world = start_world()
+    world.ranks()
+    link, = world.cluster.node(0).glob("launch-*")
+    target = os.readlink(link)
+    world.finish()
+    eventually(lambda: not link.is_symlink())
+    link.symlink_to(target)
+    for _ in range(2):
+        world.cluster.up(1).json("down")
+    assert not list(world.cluster.dir.rglob("launch-*"))

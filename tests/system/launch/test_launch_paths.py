@@ -36,6 +36,15 @@ def test_a_relative_program_is_found_from_the_launchers_folder(make_cluster, way
     assert (folder / "all/result").read_text() == "ran\n"
 
 
+def test_a_relative_program_that_is_not_executable_is_not_called_missing(make_cluster):
+    cluster = make_cluster()
+    (cluster.folder / "post.sh").write_text("#!/bin/sh\n")
+    run = cluster.start([BIN / "pset", "run", "--mpi", "--dir", cluster.dir, "--layout",
+                         cluster.layout(ONE_RANK), "--chdir={world}", "--program=all=./post.sh"],
+                        cwd=cluster.folder)
+    assert run.wait(PATIENCE_S) == 126
+
+
 def test_each_start_reads_the_input_again_and_adds_to_the_output(start_world, tmp_path):
     (tmp_path / "all.nml").write_text("steps = 3\n")
     (tmp_path / "out").write_text("an earlier job\n")

@@ -388,3 +388,14 @@ def test_a_launcher_gives_up_beside_an_emptied_daemon_that_missed_the_end(make_c
         cluster.kill_daemon(node)
     cluster.spawn_daemon(2)
     assert "leaves the job" in launcher.communicate(timeout=30)[1] and launcher.returncode == 1
+
+
+@pytest.mark.parametrize("probe", ["open-mpi-4"], indirect=True)
+def test_an_open_mpi_program_is_refused_by_a_build_without_pmix(make_cluster, probe):
+    cluster = make_cluster()
+    for name in "pset", "psetd", "pset-preload.so":
+        shutil.copy(BIN / name, cluster.folder)
+    done = subprocess.run([cluster.folder / "pset", "run", "--mpi", "--dir", cluster.dir,
+                           "--layout", cluster.layout(), probe], stdin=subprocess.DEVNULL,
+                          capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 2 and "pset-pmix" in done.stderr, done.stderr

@@ -77,6 +77,7 @@ def test_a_lost_nodes_worlds_share_one_spare_node(start):
     job.await_attempt("m.02", "m.03", attempt=1)
     assert job.column("restarts") == [0, 0, 1, 1, 0, 0]
     assert job.column("nodes") == ["0", "0", "3", "3", "2", "2"]
+    job.expect(lambda: "; see pset log m.02\n" in job.errors())
     finish(job, *job.rows())
 
 

@@ -265,3 +265,18 @@ def test_worlds_need_launchers(make_cluster):
     cluster = make_cluster()
     done = run_pset("run", "--dir", cluster.dir, "--layout", cluster.layout(members(2)), "true")
     assert done.returncode == 2 and "--mpi" in done.stderr and not cluster.dir.exists()
+
+
+def test_a_program_for_a_world_is_also_for_its_copies_and_for_worlds_like_it(start_world):
+    layout = members(2, top=ON_REQUEST)
+    for name, rank in (("post", 4), ("own", 5)):
+        layout += f'[[world]]\nname = "{name}"\nranks = "{rank}"\n'
+    job = Ensemble(start_world("--program=m=exit 3", "--program=post=exit 4", layout=layout,
+                               script="exit 5"))
+    job.expect(lambda: job.errors().count("the world has ended") == 4)
+    for name, model in (("late", "m.01"), ("later", "late"), ("plot", "post"), ("m.07", "m")):
+        job.json("start", name, "--like", model, "--wait=1m")
+    statuses = {"m.00": 3, "m.01": 3, "m.07": 3, "late": 3, "later": 3, "post": 4, "plot": 4,
+                "own": 5}
+    assert {name: job.wait(name) for name in statuses} == statuses
+    assert list(job.rows("m")) == ["m.00", "m.01", "m.07"] and list(job.rows("post")) == ["post"]

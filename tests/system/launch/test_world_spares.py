@@ -117,3 +117,12 @@ def test_a_service_is_stopped_when_the_last_other_world_has_ended(start):
     job.let_exit("m.00", "m.01")
     assert job.status() == 0
     assert job.column("state") == ["stopped", "finished", "finished"]
+
+
+def test_a_world_that_the_spares_cannot_make_whole_is_not_promised_one(start):
+    job = start('world = [{name = "a", ranks = "0-2"}]', "--nodes=3", "--slots=1",
+                "--spare-nodes=1", running=["a"])
+    job.expect(lambda: job.cluster.status()["spares"] == 1)
+    job.cluster.json("drain", "1-2", "--force")
+    job.expect(lambda: "too few to make its world whole" in job.pset("status").stdout)
+    assert "about to take" not in job.pset("log").stdout

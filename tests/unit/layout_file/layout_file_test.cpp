@@ -90,6 +90,8 @@ TEST(LayoutFile, NamesTheLineAndKeyOfAMistake) {
       {world + "copies = 20000", "f:5: copies: a job has 16384 sets at most"},
       {world + "set = 'a'", "f:2: name: it can't go with set"},
       {world + "command = 'rm'", "f:5: command: unknown key"},
+      {world + "spares = '2'", "f:5: spares: it belongs at the top of the file"},
+      {set + "startup_limit = '1s'", "f:3: startup_limit: it belongs at the top of the file"},
       {world + "program = './model'", "f:5: program: the name \"./model\" may hold only"},
       {world + "service = true", "f:5: service: a job of only services needs"},
       {world + "keep = 'lots'", "f:5: keep: \"lots\" is no size"},
