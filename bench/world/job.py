@@ -21,7 +21,7 @@ BIN = Path(os.environ.get("PSET_BIN", ROOT / "build/bin")).resolve()
 FOLDER = Path("/run")
 # The machine's 4,096 terminals are for all users. Slots beyond these have pipes.
 MOUNTS = f"mount -t tmpfs -o mode=755 none {FOLDER} && mount -t devpts -o max=512 none /dev/pts"
-TASKS_OF_A_NODE = 18  # besides its ranks
+TASKS_OF_A_NODE = 22  # besides its ranks
 TASKS_OF_A_PHANTOM = 8
 CLONE_NEWNS = 0x20000
 LIBC = ctypes.CDLL(None, use_errno=True)

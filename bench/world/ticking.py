@@ -87,7 +87,7 @@ class TickingJob(Job):
     def await_that(self, what: str, holds: Callable[[], bool]) -> None:
         deadline = time.monotonic() + PATIENCE_S
         while not holds():
-            self._check_running()
+            self.check_running()
             if time.monotonic() > deadline:
                 raise Wrong(f"{what} has not come in {PATIENCE_S} s")
             time.sleep(0.2)

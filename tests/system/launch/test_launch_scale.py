@@ -41,7 +41,7 @@ def test_no_maps_are_made_for_ranks_that_never_call_pmix(make_cluster):
     def peak_in(size):
         cluster = make_cluster()
         launcher = launch_rank_0(cluster, size)
-        cluster.start([BIN / "bench-phantom", cluster.node(1), 1, 1, size - 1])
+        cluster.start([BIN / "bench-phantom", cluster.node(1), 1, 1, size - 1, "world"])
         assert launcher.stdout.readline() == f"{size}\n"
         return peak_mib(pmix_server_of(launcher))
     assert peak_in(4000) - peak_in(2) < 2
