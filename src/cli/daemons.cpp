@@ -170,7 +170,7 @@ void require_sure(const Daemon& daemon) {
 }
 
 Daemon find_job(const fs::path& dir, admin::GetStatus request) {
-  Daemon daemon = must(find_daemon(dir, request));
+  Daemon daemon = must(find_daemon(dir, std::move(request)));
   if (daemon.status.job == JobId() && !daemon.status.disk_error.empty()) {
     throw Failure(PSET_UNREACHABLE, "the daemon in {} can't write its log: {}", daemon.dir.string(),
                   daemon.status.disk_error);

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <functional>
+#include <list>
+
 #include "client/submissions.hpp"
 #include "launch/environment/progress_file.hpp"
 #include "launch/membership/block_lease.hpp"
