@@ -156,9 +156,12 @@ std::optional<End> loss_of_world(const Directory& directory, const End& end) {
   if (!end.by_program || end.status != 0) return std::nullopt;
   for (const auto& [name, world] : directory.worlds()) {
     const WorldState& state = world.state;
-    if (world.end || world.terms.service || state.set.name.empty() || state.in_place ||
-        state.current || state.has_finished) {
+    if (world.end || world.terms.service || state.in_place || state.current || state.has_finished)
       continue;
+    if (state.set.name.empty()) {
+      if (!directory.declares_worlds()) continue;
+      return End{kResultsLost,
+                 fmt::format("the world {} had not run when the program ended the job", name)};
     }
     return End{
         kResultsLost,

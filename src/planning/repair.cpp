@@ -62,12 +62,14 @@ void Repair::note(Damage damage) {
 }
 
 // Spares that leave a world short would be of no use to it, and may be all that another one lacks.
-// The smallest need goes first, since that makes the most worlds whole.
+// The smallest need goes first, since that makes the most worlds whole. A world that can finish
+// without its lost nodes goes last, since it needs spares only if it fails after all.
 void Repair::put_off_worlds_beyond(SparePicker& spares, Duration wall_time) {
   struct Lack {
     std::vector<ProcessId> formers;
     std::map<Need, size_t> counts;
     std::vector<Group> barred;
+    bool can_finish = true;
   };
   std::map<std::string_view, Lack> by_name;
   for (const ProcessId former : formers_) {
@@ -78,6 +80,9 @@ void Repair::put_off_worlds_beyond(SparePicker& spares, Duration wall_time) {
     Lack& lack = by_name[world->name()];
     lack.formers.push_back(former);
     ++lack.counts[need];
+    const std::optional<ProcessRecord> record = directory_.process(former);
+    if (!world->state.current || !record || !world->state.dispensable.test(record->node))
+      lack.can_finish = false;
     Order order{need, 1, std::nullopt, directory_.faults().bar(former, wall_time)};
     if (order.bar) lack.barred.push_back({std::move(order), {former}});
   }
@@ -89,7 +94,9 @@ void Repair::put_off_worlds_beyond(SparePicker& spares, Duration wall_time) {
       if (!left.contains(need)) left[need] = spares.count(need);
     }
   }
-  std::ranges::stable_sort(lacks, {}, [](const Lack* lack) { return lack->formers.size(); });
+  std::ranges::stable_sort(lacks, {}, [](const Lack* lack) {
+    return std::pair(lack->can_finish, lack->formers.size());
+  });
   size_t left_in_all = lacks.empty() ? 0 : spares.count(Need());
   IdSet waiting;
   for (const Lack* lack : lacks) {

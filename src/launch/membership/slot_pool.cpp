@@ -13,6 +13,9 @@ constexpr std::string_view kContactPrefix = "pset launch --set ";
 // not exist, and come to follow each set that they meet on.
 constexpr const char* kNoSet = "pset.launch";
 
+// No rank needs this family.
+constexpr const char* kLeavingFamily = "pset launch, leaving";
+
 }  // namespace
 
 Result<> SlotPool::open() {
@@ -185,6 +188,16 @@ void SlotPool::surrender() {
   if (const std::optional<Surrender> due = ledger_.take()) surrenders_.send(*job_.process(), *due);
 }
 
+void SlotPool::withdraw_all_but(const std::set<std::string>& worlds) {
+  const Family leaving = family_named(kLeavingFamily);
+  for (Slot& slot : slots_) {
+    if (slot.step < Step::kRebuild || (slot.step == Step::kLent && worlds.contains(slot.world)))
+      continue;
+    if (std::exchange(slot.process->member->attachment->options.family, leaving) != leaving)
+      make_spare(slot, Step::kRejoin);
+  }
+}
+
 // pset_leave alone would leave a slot's rank vacant for good, and a mere exit is a crash. So each
 // first gives way to a spare, by coming back in a family that no rank needs.
 bool SlotPool::leave() {
@@ -198,7 +211,7 @@ bool SlotPool::leave() {
   for (Slot& slot : slots_) {
     if (slot.step < Step::kRebuild) continue;
     slot.request.reset();
-    slot.process->member->attachment->options.family = family_named("pset launch, leaving");
+    slot.process->member->attachment->options.family = family_named(kLeavingFamily);
     going.insert(slot.step >= Step::kMet ? going.end() : going.begin(), slot.process.get());
   }
   for (const auto call : {pset_rejoin_start, pset_leave_start}) {

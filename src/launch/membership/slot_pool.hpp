@@ -52,6 +52,8 @@ class SlotPool {
   // Waits a moment for the job to hear all that the ledger allows.
   void finish_surrenders();
 
+  // For good: slots give way, unless they are lent to one of those worlds. It does not wait.
+  void withdraw_all_but(const std::set<std::string>& worlds);
   // For good, once all ranks are gone. It waits a moment, and is true if the job has heard.
   [[nodiscard]] bool leave();
   // The job loses the slots as it would if the launcher had exited.

@@ -191,17 +191,31 @@ class Launcher {
       output_.say(ended.message);
   }
 
-  // The slots stay members until every world's ranks have saved their state.
+  // A world's slots stay members until its ranks have saved their state.
   bool see_runners_out() {
     const bool has_keeper_done = serve_keepers_exit();
     const bool leaves_now =
         quit_ && !runners_.has_one_before(Step::kAwaitsNode) && !std::exchange(has_left_, true);
     if (leaves_now) leave_job(*quit_);
+    if (plan_.many_worlds && quit_ && !has_left_) withdraw_if_slow_to_leave();
     for (const auto& runner : runners_) {
       if (runner->step() == Step::kAwaitsNode && has_left_) runner->go_on();
     }
     runners_.remove_done();
     return leaves_now || has_keeper_done;
+  }
+
+  // One world's ranks may take a long grace, and no other world can start here meanwhile. Most
+  // nodes leave sooner, with all of their slots in one change.
+  void withdraw_if_slow_to_leave() {
+    withdraw_at_ = std::min(withdraw_at_, current_time() + plan_.policy.signal_spread());
+    if (current_time() < withdraw_at_ || job_.is_over()) return;
+    std::set<std::string> saving;
+    for (const auto& runner : runners_) {
+      if (runner->step() < Step::kAwaitsNode) saving.insert(runner->name());
+      if (runner->step() == Step::kAwaitsNode) runner->leave_world();
+    }
+    pool_.withdraw_all_but(saving);
   }
 
   // True once it has done.
@@ -287,6 +301,7 @@ class Launcher {
   Machine own_machine_{plan_.policy};  // with many worlds; it never has ranks
   std::optional<int> ended_with_;
   std::optional<Quit> quit_;  // once the node is leaving
+  Time withdraw_at_ = kNever;
   bool has_left_ = false;
   bool told_of_outage_ = false;
   bool suspending_ = false;  // once the runners have stopped their ranks

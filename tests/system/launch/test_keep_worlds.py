@@ -65,6 +65,18 @@ def test_a_launcher_that_leaves_hands_on_the_copies_of_all_its_worlds(job):
     job.world.finish()
 
 
+def test_a_world_leaves_with_its_checkpoint_before_a_neighbour_has_saved_its_own(job):
+    _, second, third = job.members
+    third.order("trap 'until [ -e may-save ]; do sleep 0.05; done; save 20; exit 75' TERM\n"
+                "touch ready.$PSET_WORLD_RANK")
+    eventually(lambda: len(list(job.cluster.folder.glob("ready.*"))) == 2)
+    os.kill(job.world.launcher_pid(1), signal.SIGTERM)
+    assert second.next_attempt() == own_files("m.01", 10)
+    (job.cluster.folder / "may-save").touch()
+    assert third.next_attempt() == own_files("m.02", 20)
+    job.world.finish()
+
+
 def test_an_ended_world_leaves_no_copy(job):
     first, second, third = job.members
     first.order("exit")

@@ -102,6 +102,66 @@ def test_a_slot_that_comes_back_unmet_after_a_swap_has_not_finished(start_world)
     assert "rank 1 has run" in job.output()
 
 
+def test_a_world_that_can_finish_without_a_lost_node_takes_no_spare_from_another(start_world):
+    layout = 'spares = "4"\n' + CROSSED
+    script = "[ $PSET_SET/$PSET_WORLD_RANK = a/1 ] && exit 0\n" + RANK
+    job = Ensemble(start_world("--trust-wrapper", "--bind=none", "--nodes=3", "--slots=2",
+                               "--spare-nodes=0", layout=layout, script=script))
+    job.await_attempt("b")
+    job.expect(lambda: job.cluster.status()["spares"] == 2)
+    job.cluster.json("start", "c", "--ranks=1")
+    job.expect(lambda: "node 1 has finished its part of a@1" in job.pset("log").stdout)
+    job.world.lose_node(1)
+    job.await_attempt("b", attempt=1)
+    job.let_exit("a", "b", "c")
+    assert job.status() == 0
+    assert job.column("restarts") == [0, 1, 0]
+
+
+def test_a_leaving_node_whose_ranks_are_saving_holds_up_no_other_world(start_world):
+    layout = 'spares = "2-3"\nworld = [{name = "a", ranks = "0-1"}, {name = "b", ranks = "4-7"}]'
+    job = Ensemble.start(start_world, layout, "--nodes=2", "--slots=4", "--spare-nodes=1",
+                         "--grace=10m")
+    job.await_attempt("a", "b")
+    job.expect(lambda: job.cluster.status()["spares"] == 6)
+    job.order("a", "trap 'touch saving' TERM; touch ready")
+    job.expect((job.folder / "ready").exists)
+    job.cluster.json("drain", "2")
+    os.kill(job.world.launcher_pid(0), signal.SIGTERM)
+    job.expect((job.folder / "saving").exists)
+    job.pset("start", "c", "--ranks=2")  # this finds only node 0's slots, if it finds any
+    job.cluster.json("drain", "2", "--undo")
+    job.pset("start", "c", "--ranks=2")
+    job.expect(lambda: job.output().count("c/") == 2)
+    assert job.rows()["c"]["nodes"] == "2"
+    job.let_exit("a", "b", "c")
+    assert job.status() == 0
+
+
+def test_a_world_moves_off_a_leaving_node_while_its_neighbour_is_still_saving(start):
+    job = start(members(3), "--nodes=2", "--slots=4", "--spare-nodes=1", "--grace=10m")
+    job.order("m.00", "trap 'touch saving' TERM; touch ready")
+    job.expect((job.folder / "ready").exists)
+    os.kill(job.world.launcher_pid(0), signal.SIGTERM)
+    job.expect((job.folder / "saving").exists)
+    job.await_attempt("m.01", attempt=1)
+    assert job.column("restarts") == [0, 1, 0]
+    job.let_exit(*THREE)
+    assert job.status() == 0
+    assert job.column("restarts") == [1, 1, 0]
+
+
+def test_a_time_limit_gives_75_though_one_world_saves_long_after_its_neighbour(start):
+    job = start(members(3), "--nodes=2", "--slots=4", "--spare-nodes=0", "--grace=10m")
+    job.order("m.00", "trap 'until [ -e may-go ]; do sleep 0.05; done; exit 75' TERM; touch ready")
+    job.expect((job.folder / "ready").exists)
+    for node in range(2):
+        os.kill(job.world.launcher_pid(node), signal.SIGTERM)
+    job.expect(lambda: job.column("state") == ["running", "short", "short"])
+    job.write("may-go", "")
+    assert job.status() == 75
+
+
 def test_a_failure_stops_the_others_if_the_layout_says_so(start):
     job = start(members(3, keys='on_error = "end-job"'))
     job.let_exit("m.00")

@@ -65,6 +65,12 @@ TEST(Worlds, ThatAskForARequeueGetItThoughAnotherHasFailedBefore) {
   }
 }
 
+TEST(Worlds, ThatHaveNeverRunKeepAProgramsEndFromBeingASuccess) {
+  Ensemble job(R"(world = [{name = "a", ranks = "0-1"}, {name = "b", ranks = "3-4"}])", 3, 1);
+  EXPECT_THAT(job.ask(End{.by_program = true}, 1), IsOk());
+  EXPECT_EQ(job.status(), kResultsLost);
+}
+
 TEST(Worlds, EndTheJobAtOnceOnlyIfTheLayoutSaysSo) {
   Ensemble job(R"(world = [{name = "m", copies = 3, first = 0, count = 1, on_error = "end-job"}])",
                3, 2);
