@@ -5,9 +5,13 @@
 namespace pset {
 namespace {
 
-std::vector<std::string> sets_with(const View& view, ProcessId process) {
+std::vector<std::string> sets_with(const Directory& directory, ProcessId process) {
   std::vector<std::string> names;
-  for (const SetPointer& set : view.sets()) {
+  if (directory.has_only_worlds()) {
+    if (const WorldRecord* world = directory.world_of(process)) names.push_back(world->name());
+    return names;
+  }
+  for (const SetPointer& set : directory.view().sets()) {
     if (set->members.rank_of(process)) names.push_back(set->id.name);
   }
   return names;
@@ -16,7 +20,7 @@ std::vector<std::string> sets_with(const View& view, ProcessId process) {
 std::set<std::string> sets_on(const Directory& directory, NodeId node) {
   std::set<std::string> names;
   for (const ProcessId process : directory.live_processes_on(node)) {
-    for (std::string& name : sets_with(directory.view(), process)) names.insert(std::move(name));
+    for (std::string& name : sets_with(directory, process)) names.insert(std::move(name));
   }
   return names;
 }
@@ -31,7 +35,7 @@ Judge::Judge(const Membership& membership, const Directory& directory, Patience&
       silence_(patience.settings(), patience, now),
       evidence_(membership.self().value_or(NodeId()), term, silence_, patience),
       burst_(patience.settings(),
-             [&directory](ProcessId process) { return sets_with(directory.view(), process); }),
+             [&directory](ProcessId process) { return sets_with(directory, process); }),
       lost_nodes_(patience.settings(), {std::bind_front(sets_on, std::cref(directory)),
                                         std::bind_front(&Judge::matters, this)}) {}
 
