@@ -85,6 +85,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [a-runner-for-each-world](a-runner-for-each-world.md): How one launcher runs many worlds on one pool of slots.
 - [what-each-world-has](what-each-world-has.md): Cores, output and input for each world, and the test of many worlds under faults.
 - [worlds-in-the-log](worlds-in-the-log.md): Worlds in the log, and who gets the spares.
+- [figures-of-many-worlds](figures-of-many-worlds.md): What 1,000 worlds cost, and which targets are missed.
 - [finished-nodes](finished-nodes.md): Why a world outlives the nodes that have finished.
 - [rank-0s-input](rank-0s-input.md): Giving every world the same input.
 - [commands-for-many-worlds](commands-for-many-worlds.md): Requeues, statuses and the report of an ensemble.
