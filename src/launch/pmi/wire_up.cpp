@@ -78,9 +78,7 @@ void WireUp::note_exit(size_t position, Kind how) {
   if (world_.in_place) {
     helper_->connection().write(Connection::frame(ToPmix(RankGone{world_.local[position].rank})));
   }
-  // This node can enter no more of MPI's fences, and the others may wait in MPI_Finalize.
-  if (how == Kind::kUnfinalized && !std::exchange(has_deserter_, true))
-    enter_fence(Speaker::kDeserter, {});
+  note_desertion(position, how);
   const MpiProgress& own = progress_[position];
   if (how != Kind::kFinished || (world_.in_place && own.stage != Stage::kUnknown) ||
       !finished_.insert(position).second) {
@@ -94,6 +92,16 @@ void WireUp::note_exit(size_t position, Kind how) {
   check_no_vain_wait();
   if (finished_.size() == (speaker_ == Speaker::kNone ? 1 : progress_.size()))
     enter_fence(Speaker::kNone, std::to_string(world_.local[position].rank));
+}
+
+// Other nodes may wait in MPI_Finalize, so they are told once this node can enter no more of MPI's
+// fences. A PMIx server enters one without the clients that have gone, for as long as it has any.
+void WireUp::note_desertion(size_t position, Kind how) {
+  exited_.insert(position);
+  has_deserter_ = has_deserter_ || how == Kind::kUnfinalized;
+  const bool may_enter = speaker_ == Speaker::kPmix && exited_.size() < progress_.size();
+  if (has_deserter_ && !may_enter && !std::exchange(has_deserted_, true))
+    enter_fence(Speaker::kDeserter, {});
 }
 
 void WireUp::check_not_alone(size_t position) {
@@ -248,11 +256,8 @@ WireUp::Wait WireUp::wait_for_peers() const {
   return has_passed_fence_ ? Wait::kLaterFence : Wait::kFirstFence;
 }
 
-// A PMIx server enters the fence without a client that has gone.
 bool WireUp::is_deserted() const {
-  const bool has_pmix_part =
-      !parts_.empty() && parts_.back().starts_with(static_cast<char>(Speaker::kPmix));
-  return met_deserter_ || (has_deserter_ && (pmi_.waits_in_vain(1) || has_pmix_part));
+  return met_deserter_ || (has_deserter_ && pmi_.waits_in_vain(1));
 }
 
 // Only MPI's parts are held. Word of a rank without MPI would be lost with the node's last rank.

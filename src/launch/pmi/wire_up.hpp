@@ -88,6 +88,7 @@ class WireUp {
   void check_no_vain_wait();
   // All, if one is that rank's.
   void release_aborts_for(uint32_t rank);
+  void note_desertion(size_t position, Ending::Kind how);
   void check_not_alone(size_t position);
   void serve_ranks();
   void serve_rank(size_t position);
@@ -114,10 +115,12 @@ class WireUp {
   std::vector<MpiProgress> progress_;
   std::set<size_t> finished_;
   std::deque<Abort> aborts_;
+  std::set<size_t> exited_;           // positions
   std::map<uint32_t, Doubt> doubts_;  // by rank
   Speaker speaker_ = Speaker::kNone;
   bool held_ = false;
   bool has_deserter_ = false;        // a rank of this node has exited without MPI_Finalize
+  bool has_deserted_ = false;        // and the fence has been told
   bool met_deserter_ = false;        // another node's has, and has failed a fence of our ranks
   bool has_passed_fence_ = false;    // one of MPI's
   std::optional<size_t> first_out_;  // of those, the one that ran the fewest MPI programs

@@ -388,8 +388,9 @@ def test_the_status_shows_no_checkpoint_that_was_given_up(make_cluster):
 
 
 def launch_ranks_that_end_the_job(cluster, last_step_of_rank_1: str, compiler: str = "mpicc.mpich",
-                                  slots: int = 1, last_step: str = "MPI_Finalize()") -> Nodes:
-    nodes = Nodes(cluster, 2 // slots).begin()
+                                  slots: int = 1, last_step: str = "MPI_Finalize()",
+                                  ranks: int = 2) -> Nodes:
+    nodes = Nodes(cluster, ranks // slots).begin(layout=TWO_RANKS if ranks == 2 else FOUR_RANKS)
     subprocess.run([compiler, "-xc", "-", "-o", nodes.folder / "model", "-I", ROOT / "include",
                     "-L", BIN.parent / "lib", f"-Wl,-rpath,{BIN.parent}/lib", "-lpset",
                     f"-DLAST_STEP={last_step_of_rank_1}", f"-DOTHERS_STEP={last_step}"],
@@ -415,7 +416,7 @@ def launch_ranks_that_end_the_job(cluster, last_step_of_rank_1: str, compiler: s
           return OTHERS_STEP;
         }""")
     nodes.launch_all("--grace=1s", "./model", slots=slots)
-    nodes.await_words("ended", 2)
+    nodes.await_words("ended", ranks)
     return nodes
 
 
@@ -433,6 +434,14 @@ def test_an_early_exit_after_pset_end_keeps_no_rank_in_mpi_finalize(make_cluster
         return
     assert nodes.status_of(1) == 1
     assert "wait in MPI for ranks that are gone" in nodes.output()
+
+
+def test_open_mpi_finalizes_without_a_rank_whose_neighbour_does(make_cluster):
+    """Rank 0 comes to MPI_Finalize well after rank 1, on its node, has gone."""
+    nodes = launch_ranks_that_end_the_job(
+        make_cluster(), "exit(0)", "mpicc.openmpi", slots=2, ranks=4,
+        last_step='(sleep(rank ? 0 : 3), MPI_Finalize(), puts("written") < 0)')
+    assert nodes.status_of(1) == 0 and nodes.output().count("written") == 3
 
 
 def test_a_slow_writer_outlasts_an_early_exit_if_neither_calls_mpi_finalize(make_cluster):
