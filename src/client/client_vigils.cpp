@@ -14,6 +14,7 @@ void Client::send_vigils(Time now) {
   vigils_due_ = now + kVigilInterval / 10;
   const View& view = session_.replica.view();
   std::map<SetName, Runs> vigils;
+  bool may_wake = false;
   for (const auto& [id, open] : calls_) {
     const Attachment& attachment = *open.attachment;
     // A brief wait may be a look between two steps of work.
@@ -22,6 +23,7 @@ void Client::send_vigils(Time now) {
       continue;
     }
     vigils_due_ = now + kVigilInterval;
+    may_wake = may_wake || open.deadline != kNever;
     if (const auto* rebuild = std::get_if<RebuildCall>(&open.call)) {
       const SetPointer set = view.find(rebuild->name);
       if (set && set->members.size() == set->members.vacancies())
@@ -38,7 +40,7 @@ void Client::send_vigils(Time now) {
   // Other threads may be at work.
   const Duration used = cpu_time_();
   if (used - std::exchange(cpu_at_last_vigil_, used) > kIdleCpuTime) return;
-  for (auto& [set, processes] : vigils) send(make_vigil(set, std::move(processes)));
+  for (auto& [set, processes] : vigils) send(make_vigil(set, std::move(processes), may_wake));
 }
 
 }  // namespace pset

@@ -21,6 +21,9 @@ void add_agreement(admin::Status& status, NodeStatus node) {
   status.children = node.children;
   status.late = std::move(node.late);
   status.stuck = std::move(node.stuck);
+  status.may_wake = std::ranges::any_of(status.stuck, [](const StuckMeeting& one) {
+    return one.is_standstill() && one.meeting != 0;
+  });
   status.standstill = std::erase_if(status.stuck, std::mem_fn(&StuckMeeting::is_standstill)) != 0;
   status.answering = node.answering;
   status.standing = node.standing;

@@ -39,9 +39,10 @@ namespace pset {
 // The word that some processes wait for a version that only other processes can bring: they sleep
 // in pset_wait as members of this one, which has a vacancy, or they rebuild on it and it has no
 // member. It travels as an Arrival for no meeting, this often for as long as it is true.
+// It has a value if one of those waits has a timeout, since that process may then go on by itself.
 constexpr Duration kVigilInterval = std::chrono::seconds(1);
-[[nodiscard]] inline Arrival make_vigil(SetName set, Runs processes) {
-  return {.set = std::move(set), .processes = std::move(processes)};
+[[nodiscard]] inline Arrival make_vigil(SetName set, Runs processes, bool may_wake) {
+  return {std::move(set), 0, std::move(processes), may_wake ? 0 : PSET_NO_VALUE};
 }
 
 [[nodiscard]] inline bool is_vigil(const Arrival& arrival) {

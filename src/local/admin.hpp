@@ -194,6 +194,7 @@ struct Status {
   bool stays_for_ranks = false;            // it would exit, but launched ranks need it
   bool standstill = false;                 // see planning/vigils.hpp
   bool deserted = false;                   // there is one, and no set has a member
+  bool may_wake = false;                   // there is one, but some of its waits have a timeout
 
   PSET_FIELDS(pid, host, counters, disk_error, job, self, good_standing, in_touch, coordinator,
               term, last, commit, applied, children, late, stuck, answering, standing, readable,
@@ -202,7 +203,7 @@ struct Status {
               listed, seats, since_in_touch, hindrance, voteless, unsure, end_nearby,
               next_run_shows, last_read, input, stays_for_ranks, ending, supervised, slots_before,
               in_memory, world, checkpoint, on_disk, keeper, standstill, deserted,
-              has_results_at_stake, flush, declares_worlds, worlds, owed_flushes)
+              has_results_at_stake, flush, declares_worlds, worlds, owed_flushes, may_wake)
 };
 
 struct Failure {

@@ -262,7 +262,7 @@ std::vector<StuckMeeting> Planner::stuck_meetings(Time now) {
   IdSet waiting = state_->vigils.waiting(view(), now);
   if (waiting.empty()) return stuck;
   waiting.merge(state_->meetings.arrived_in_vain());
-  if (are_all_workers(waiting, state_->ahead)) stuck.emplace_back();
+  if (are_all_workers(waiting, state_->ahead)) stuck.push_back(state_->vigils.standstill(now));
   return stuck;
 }
 

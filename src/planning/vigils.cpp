@@ -6,7 +6,14 @@ namespace pset {
 
 void Vigils::note(const Arrival& vigil, const View& view, Time now) {
   follow(view);
-  if (view.last_version(vigil.set.name) == vigil.set.version) waiting_.note(ids_in(vigil), now);
+  if (view.last_version(vigil.set.name) != vigil.set.version) return;
+  waiting_.note(ids_in(vigil), now);
+  // That is as long as `waiting_` may keep this word.
+  if (vigil.value != PSET_NO_VALUE) may_wake_until_ = now + 2 * kTurn;
+}
+
+StuckMeeting Vigils::standstill(Time now) const {
+  return {.meeting = now < may_wake_until_ ? 1U : 0U};
 }
 
 IdSet Vigils::waiting(const View& view, Time now) {

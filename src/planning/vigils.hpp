@@ -13,12 +13,18 @@ class Vigils {
  public:
   void note(const Arrival& vigil, const View& view, Time now);
   [[nodiscard]] IdSet waiting(const View& view, Time now);
+  // The StuckMeeting that tells of a standstill. Its number is 1 if a wait has a timeout, or else
+  // 0.
+  [[nodiscard]] StuckMeeting standstill(Time now) const;
 
  private:
   void follow(const View& view);
 
-  Lately<IdSet> waiting_{3 * kVigilInterval};
+  static constexpr Duration kTurn = 3 * kVigilInterval;
+
+  Lately<IdSet> waiting_{kTurn};
   Epoch epoch_;
+  Time may_wake_until_;
 };
 
 [[nodiscard]] IdSet ids_in(const Arrival& arrival);

@@ -109,6 +109,17 @@ def test_pset_run_ends_a_job_whose_members_all_sleep_until_a_repair(job, wrapper
     assert run.wait(PATIENCE_S) == 1
 
 
+def test_pset_run_lets_a_member_work_between_waits_that_time_out(job):
+    run = job.run(TWO, "--patience=1s", "--", *python(LOSES_A_RANK + """mark('works')
+while not os.path.exists('go'):
+    try: me.wait(timeout=2)
+    except pset.TimedOut: pass"""))
+    job.until("works")
+    stays(run, 8)
+    job.mark("go")
+    assert run.wait(PATIENCE_S) == 0
+
+
 AWAIT_GO = "until [ -e go ]; do sleep 0.1; done"
 
 

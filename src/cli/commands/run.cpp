@@ -67,8 +67,10 @@ std::string obstacle(const Result<Daemon>& daemon, bool starting, const Tasks& t
     }
   }
   // To the daemons, a thread that listens beside other work looks like a member that only sleeps.
-  if (status.standstill && tasks.have_only_lone_threads(status.live - status.spares))
+  if (status.standstill && !status.may_wake &&
+      tasks.have_only_lone_threads(status.live - status.spares)) {
     return "all members waited for a vacant rank, with no spare for it";
+  }
   return "";
 }
 
