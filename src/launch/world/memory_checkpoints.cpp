@@ -173,13 +173,16 @@ std::optional<End> Keeper::lost_seal(const SetName& attempt) {
 }
 
 void Keeper::report_lost_seal(SupervisorLink& link) {
-  if (!plan_.flush || plan_.many_worlds) return;
+  if (!plan_.flush) return;
   link.serve(current_time());
+  // A world that has ended by itself has had its verdict from amend().
+  const supervision::WorldNews* news = link.notice().find(plan_.set);
+  if (news != nullptr && news->end) return;
   // An operator's end may come at any moment, so also when only some ranks have sealed.
   const std::optional<End>& ended = link.notice().ended;
   if (!ended || ended->status != 0 || !ended->by_program) return;
-  if (const std::optional<End> loss = lost_seal(link.notice().world.set))
-    link.note_loss({loss->status, loss->reason});
+  if (const std::optional<End> loss = lost_seal(link.notice().state_of(plan_.set).set))
+    link.note_loss({loss->status, (plan_.many_worlds ? plan_.set + ": " : "") + loss->reason});
 }
 
 End Keeper::amend(const End& end) {

@@ -144,6 +144,20 @@ def test_a_world_whose_last_seal_is_not_committed_gets_74(start, idle_rank):
         assert f"{name}: the last checkpoint, 20, was not committed" in job.errors()
 
 
+@pytest.mark.parametrize("sealers, status, newest", [("[01]", 0, 20), ("0", 74, 10), ("1", 74, 10)],
+                         ids=["both", "first", "second"])
+def test_a_program_that_ends_the_job_gets_0_only_with_the_last_seals_on_disk(
+        start, folder, sealers, status, newest):
+    job = flush_all(start("--grace=1h"), 10)
+    job.members[1].order(f"""
+        python3 -c 'import pset; pset.attach(role=pset.Role.OBSERVER).end(0)' 2>/dev/null
+        case $PSET_WORLD_RANK in {sealers}) save 20; esac; touch done$PSET_WORLD_RANK; exit""")
+    eventually(lambda: len(list(job.cluster.folder.glob("done?"))) == 2)
+    sign(job, "stop")
+    assert job.world.status() == status, job.errors()
+    assert on_disk(folder / "m.01")[0] == newest
+
+
 def test_a_last_seal_that_a_later_node_leaves_out_costs_the_world_its_0(start):
     job = flush_all(start("--grace=1h"), 10)
     across = job.members[1]
