@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <future>
+#include <memory>
 #include <optional>
 #include <thread>
 
@@ -50,9 +51,10 @@ template <class Body>
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread thread(std::move(body));
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return thread;
+  // Also if no thread can be had, which try_start() outlives.
+  const auto unblock = [](const sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); };
+  const std::unique_ptr<const sigset_t, decltype(unblock)> restorer(&before, unblock);
+  return std::thread(std::move(body));
 }
 
 }  // namespace pset::launch
