@@ -7,7 +7,7 @@
   2. Once its first backlog had come, it counted as unadmitted after 1.2 s, although its admission lay behind further long entries. This is why [an earlier attempt](backlog-passes-for-stuck.md) to excuse every backlog failed.
 - **Fix.** One rule covers both: while a daemon lags and parts of long messages reach it, no time counts against it. The rule for a lag that grows is deleted.
 - **Result.** No run of 200 evicted, and the longest time for which the coordinator found the daemon unwell fell from 5.1 s to 0.5 s.
-- **Cost.** A node whose link stays slower than the log is never evicted for that, so its sets' meetings wait for it. A layout's `meeting_limit` bounds that wait.
+- **Cost.** A node whose link stays slower than the log is never evicted for that, so its sets' meetings wait for it. A layout's `meeting_limit` does not bound that wait, since a lagging daemon excuses its processes. With 7 Mbit/s of log on links of 1 and 4 Mbit/s, meetings came 20 to 35 s apart. `test_a_link_that_is_slower_than_the_log_holds_up_no_meeting` is the expected failure.
 - **Tests.** That test must pass again. `SlowLinks.ABacklogThatGrowsCostsNoProcess` failed every time before.
 
 Eight repeats of every expected failure, 56 at once, showed that two more on slow links rest on luck. The bug failed to show in 3 of 8 runs at 10 Mbit/s, and in 1 of 8 at 400 kbit/s.
