@@ -162,7 +162,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [baseline](baseline.md): The commit against which later ones are timed.
 - [peer-benchmark](peer-benchmark.md): Comparing with etcd and ZooKeeper.
 - [real-machines](real-machines.md): Runs on up to 1,000 machines.
-- [questions-for-many-machines](questions-for-many-machines.md): Three questions that one machine can't answer.
+- [questions-for-many-machines](questions-for-many-machines.md): Questions that one machine can't answer.
 - [figures-of-the-parts](figures-of-the-parts.md): The figures of pset's parts.
 - [figures-of-0.3](figures-of-0.3.md): The figures of 0.3.
 - [figures-before-0.5](figures-before-0.5.md): The performance page until 0.5.0.
