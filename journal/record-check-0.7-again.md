@@ -42,7 +42,8 @@ The checks of the core, the ensembles and the flushes were shown to catch forged
 ## Many worlds
 
 Another model that wrote none of pset's code listed ten promises about ensembles, and added two parts with 30 checks. Each check catches a forged record. They found no bug.
-All 16 parts passed on 0b520e66 and on e3329a6c, in about 200 s on 10 cores of a machine whose load average was about 100.
+All 16 parts passed on 0b520e66, e3329a6c, 413715c8 and 2a4df988, each with another seed, in about 205 s on 10 cores of a machine whose load average was mostly about 100.
+On the last commit, one part had to be played again. Its checker had stopped, because it rounded a storm's start to after the storm's first fault.
 
 A play is a chain of three jobs with default timeouts, `--keep`, `--flush` and `--after`, on 8 to 14 nodes of a bridge. The jobs end by `pset end --status 75`, by a total power cut, and by finishing.
 Each has 11 to 19 MPI worlds of two ranks on nodes of three slots. One world always aborts, one exits with 42, and one is a service.
@@ -58,7 +59,8 @@ Up to four faults overlap. Some strike a node just as its world ends, and seven 
 | A world's first attempts in a later job began from its newest checkpoint on disk, if it had one | 429 |
 | A finished world did not run again | 379 |
 
-After a total power cut within a job, all worlds were working again after 12 to 22 s.
+After a total power cut within a job, all worlds were usually working again after 12 to 13 s, of which 10 s were the wait for a last copy.
+One play took 22 s, and one took 27.5 s under a load average of about 200. Their records were not kept, so the cause is not known. The check allows 30 s.
 
 One check was wrong, and was replaced. It wanted a world that always crashes to stay on its slots, but after three crashes pset [suspects its node](../docs/unattended.md#bad-nodes) and moves it.
 The promise is that such a world uses up no spare. The new check demands, after it has failed and after every storm, that each slot without a world is a usable spare.
