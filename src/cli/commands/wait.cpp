@@ -179,8 +179,10 @@ int await_status(const Context& context, const WaitOptions& options) {
     if (sight.end && in_rank) return conclude(context.out, *sight.end);
     if (sight.end && !cluster) await_end_on_disk(context.dir);
     if (sight.end) return conclude(context.out, *sight.end);
-    const Duration spent = std::min(current_time() - before, kLongestLook);
-    const Duration searched = lost_for < kFirstLooks ? std::min(spent, kWaitInterval) : spent;
+    const Duration spent =
+        std::min(current_time() - before, for_job ? kLongestLook : WorldWatch::kLongestLook);
+    const Duration searched =
+        for_job && lost_for < kFirstLooks ? std::min(spent, kWaitInterval) : spent;
     lost_for = sight.lost ? lost_for + searched : Duration();
     const bool may_show = sight.is_searching && lost_for < kFirstLooks;
     if (sight.lost && lost_for >= options.patience && !may_show) throw Failure(*sight.lost);

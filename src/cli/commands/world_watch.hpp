@@ -11,6 +11,9 @@ namespace pset::cli {
 
 class WorldWatch {
  public:
+  // A look at a frozen daemon lasts nearly so long. Any more is taken for a pause of this command.
+  static constexpr Duration kLongestLook = std::chrono::seconds(6);
+
   // Without the id of a run, it follows the first that it sees.
   WorldWatch(std::filesystem::path dir, std::string name, JobId run)
       : dir_(std::move(dir)), name_(std::move(name)), run_(run) {}

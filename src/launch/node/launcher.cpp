@@ -216,6 +216,8 @@ class Launcher {
       if (runner->step() == Step::kAwaitsNode) runner->leave_world();
     }
     pool_.withdraw_all_but(saving);
+    // A world may be waiting only for other nodes' ranks, and then nothing else serves the slots.
+    if (!takes_part()) pool_.serve();
   }
 
   // True once it has done.

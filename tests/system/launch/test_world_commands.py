@@ -7,7 +7,7 @@ import time
 
 import pytest
 from ensemble_job import Ensemble, members
-from harness import PATIENCE_S, run_pset
+from harness import BIN, PATIENCE_S, run_pset
 
 THREE = ["m.00", "m.01", "m.02"]
 ON_REQUEST = 'end = "on-request"'
@@ -127,6 +127,19 @@ def test_a_started_world_waits_for_the_slots_of_one_that_ends(start):
     job.json("end")
     assert job.status() == 0
     assert (job.wait("cut"), job.wait("served")) == (143, 0)
+
+
+def test_a_wait_for_a_world_keeps_its_patience_beside_a_frozen_daemon(start):
+    job = start(members(3))
+    run = job.cluster.status()["job"]
+    daemon = int((job.cluster.node(2) / "pid").read_text())
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        waiting = job.cluster.start([BIN / "pset", "wait", "--dir", job.cluster.node(2),
+                                     "--id", run, "--world=m.00", "--patience=5s"])
+        assert waiting.wait(PATIENCE_S) == 125
+    finally:
+        os.kill(daemon, signal.SIGCONT)
 
 
 def test_a_short_world_stalls_no_job_while_another_can_run(start):

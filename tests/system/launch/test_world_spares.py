@@ -151,6 +151,22 @@ def test_a_world_moves_off_a_leaving_node_while_its_neighbour_is_still_saving(st
     assert job.column("restarts") == [1, 1, 0]
 
 
+def test_a_world_moves_off_a_leaving_node_whose_neighbour_waits_for_another_node(start_world):
+    layout = 'world = [{name = "wide", ranks = "0,3"}, {name = "b", ranks = "1-2"}]'
+    script = """[ $PSET_SET$PSET_WORLD_RANK$PSET_RESTARTS = wide10 ] && trap : TERM
+        """ + RANK
+    job = Ensemble(start_world("--trust-wrapper", "--bind=none", "--nodes=2", "--slots=3",
+                               "--spare-nodes=2", "--grace=10m", layout=layout, script=script))
+    job.await_attempt("wide", "b")
+    for node in range(2):
+        os.kill(job.world.launcher_pid(node), signal.SIGTERM)
+    job.expect(lambda: job.output().count("b/0 runs") == 2)
+    assert job.rows()["wide"]["restarts"] == 0
+    job.let_exit("wide", "b")
+    assert job.status() == 0
+    assert "crashed" not in job.pset("log").stdout
+
+
 def test_a_time_limit_gives_75_though_one_world_saves_long_after_its_neighbour(start):
     job = start(members(3), "--nodes=2", "--slots=4", "--spare-nodes=0", "--grace=10m")
     job.order("m.00", "trap 'until [ -e may-go ]; do sleep 0.05; done; exit 75' TERM; touch ready")
