@@ -106,6 +106,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 
 - [checkpoints-in-memory](checkpoints-in-memory.md): Checkpoints in memory.
 - [keep-buddies](keep-buddies.md): Which node keeps a rank's second copy.
+- [keep-cpu](keep-cpu.md): Where a copy's CPU goes, what failed to lessen it, and how a flush is timed.
 - [keep-streams](keep-streams.md): Encrypting copies, and sharing a file among streams.
 - [copies-belong-to-launchers](copies-belong-to-launchers.md): Why copies belong to launchers, and not to worlds.
 - [flush-design](flush-design.md): Flushing checkpoints to disk.

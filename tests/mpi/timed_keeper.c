@@ -2,6 +2,8 @@
  * Times are CLOCK_MONOTONIC's, in milliseconds. Without --keep it only says when it began.
  *
  *   timed_keeper BYTES FILES ROUNDS
+ *
+ * If FLUSHED is defined, as the folder that --flush gets, each round times a flush instead.
  */
 #include <fcntl.h>
 #include <glob.h>
@@ -55,6 +57,73 @@ static void carry(int is_writing) {
   }
 }
 
+static void compute(long number) {
+  for (size_t at = 0; at < files * words_in_a_file; ++at) words[at] = word_at(at, number);
+}
+
+/* Nothing shows when the launcher has freed the old files, so this allows ample time. */
+static void await_freeing(void) { usleep(100000 + files * words_in_a_file / 500); }
+
+#ifdef FLUSHED
+static void await_level(long number, pset_keep_level level) {
+  require(pset_keep_wait(number, level, -1, NULL) == PSET_OK, pset_error_message());
+}
+
+static void write_next(long number) {
+  compute(number);
+  carry(1);
+  barrier();
+}
+
+static double time_seal(long number) {
+  const double began = now();
+  require(pset_keep(number) == PSET_OK, pset_error_message());
+  return now() - began;
+}
+
+static void settle(long number) {
+  await_level(number, PSET_IN_MEMORY);
+  await_freeing();
+  barrier();
+}
+
+/* Asks for the flush, and returns once a node has begun to write. */
+static void start_flush(long number) {
+  char pattern[4096];
+  snprintf(pattern, sizeof pattern, "%s/model/*-%ld-*/*.tar", FLUSHED, number);
+  if (rank == 0) {
+    glob_t found;
+    while (glob(pattern, 0, NULL, &found) != 0) pset_keep_wait(number, PSET_ON_DISK, 1, NULL);
+    globfree(&found);
+  }
+  barrier();
+}
+
+/* The first flush runs alone, and gives the rate. A checkpoint is sealed during the second. */
+static void run_round(long round) {
+  const long first = 3 * round;
+  write_next(first);
+  const double alone = time_seal(first);
+  settle(first);
+  const double asked = now();
+  await_level(first, PSET_ON_DISK);
+  const double flushed = now();
+
+  write_next(first + 1);
+  time_seal(first + 1);
+  settle(first + 1);
+  write_next(first + 2);
+  start_flush(first + 1);
+  const double during = time_seal(first + 2);
+  int64_t on_disk = 0;
+  require(pset_keep_wait(PSET_NO_VALUE, PSET_ON_DISK, 0, &on_disk) == PSET_OK && on_disk == first,
+          "the flush did not outlast the seal; use more bytes");
+  await_level(first + 1, PSET_ON_DISK);
+  settle(first + 2);
+  printf("flushed %ld in %.3f sealed alone %.3f during %.3f\n", round, flushed - asked, alone,
+         during);
+}
+#else
 /* The launcher frees the checkpoint before when it learns of a commit. Every release shows that. */
 static void await_commit(long number) {
   char pattern[4096];
@@ -66,8 +135,8 @@ static void await_commit(long number) {
   globfree(&found);
 }
 
-static void checkpoint(long number) {
-  for (size_t at = 0; at < files * words_in_a_file; ++at) words[at] = word_at(at, number);
+static void run_round(long number) {
+  compute(number);
   barrier();
   const double began = now();
   carry(1);
@@ -75,8 +144,9 @@ static void checkpoint(long number) {
   const double sealed = now();
   await_commit(number);
   printf("wrote %ld at %.3f sealed %.3f safe %.3f\n", number, began, sealed, now());
-  usleep(100000 + files * words_in_a_file / 500); /* for the old files to be freed */
+  await_freeing();
 }
+#endif
 
 int main(int argc, char** argv) {
   if (argc != 4) return 2;
@@ -95,7 +165,7 @@ int main(int argc, char** argv) {
     require(words[at] == word_at(at, kept), "a wrong word");
   printf("began from %ld met %.3f read %.3f\n", kept, met, restored);
   for (long number = kept + 1; getenv("PSET_KEEP") && number <= atol(argv[3]); ++number)
-    checkpoint(number);
+    run_round(number);
   printf("idle\n");
   for (;;) pause();
 }
