@@ -14,9 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kSpanPieces = 64;
-// Writes to one file in /dev/shm take turns, and are about half of a receiver's work. So a third
-// stream would spend most of its time spinning on that file's lock.
-constexpr uint64_t kStreamsForAFile = 2;
 // The first link orders an empty span this often while it waits for the others.
 constexpr Duration kKeepAliveInterval = std::chrono::seconds(1);
 
@@ -56,11 +53,6 @@ Result<Outcome> serve_orders(Link& link, const fs::path& folder, const Listing& 
   }
 }
 
-uint64_t useful_streams(const Listing& listing) {
-  return kStreamsForAFile *
-         std::ranges::count_if(listing.entries, [](const auto& entry) { return entry.size > 0; });
-}
-
 // The receiver's side. Each stream orders the next span that no other has, until none is left.
 class Download {
  public:
@@ -70,7 +62,6 @@ class Download {
         listing_(listing),
         intake_(intake),
         pieces_(listing.pieces()),
-        useful_streams_(useful_streams(listing)),
         listing_checksum_(listing.checksum()) {}
 
   [[nodiscard]] Result<Checksum> run() {
@@ -105,7 +96,7 @@ class Download {
   // A new stream needs a span that the present ones would not take next.
   void add_streams() {
     while (intake_.streams.has_idle() && next_ + (helping_ + 1) * kSpanPieces < pieces_ &&
-           helping_ + 1 < useful_streams_ && helpers_.size() < intake_.streams.limit()) {
+           helpers_.size() < intake_.streams.limit()) {
       intake_.streams.take();
       ++helping_;
       helpers_.push_back(std::async(std::launch::async, [this] {
@@ -161,7 +152,6 @@ class Download {
   const Listing& listing_;
   const Intake& intake_;
   const uint64_t pieces_;
-  const uint64_t useful_streams_;
   const Checksum listing_checksum_;
   Reservation room_;
   std::atomic<uint64_t> next_ = 0;  // the first piece that no stream has ordered
