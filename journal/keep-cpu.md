@@ -34,7 +34,7 @@ Each change was timed by itself with `--nodes 1`, in turns with the unchanged co
 
 | Change | Jobs | CPU, unchanged and changed | Until safe, in ms | Why it was left out |
 | --- | --- | --- | --- | --- |
-| At most two streams for a file | 5; 6; 4 | 3.35, 2.87; 3.32, 2.92; 2.90, 2.82 | 228, 269; 251, 276; 257, 312 | It saves 3% to 14% of the CPU, and a checkpoint is safe 10% to 21% later. With four nodes, one pair of jobs showed no saving. |
+| At most two streams for a file (commit 30185d20) | 5; 6; 4 | 3.35, 2.87; 3.32, 2.92; 2.90, 2.82 | 228, 269; 251, 276; 257, 312 | It saves 3% to 14% of the CPU, and a checkpoint is safe 10% to 21% later. With four nodes, one pair of jobs showed no saving. |
 | One stream | 2 | 3.15, 2.78 | 243, 369 | It takes half as long again. |
 | A mutex for each file, so that streams sleep | 5 | 3.35, 3.18 | 228, 262 | The saving is within the noise, and the copy is slower. |
 | Writing through a mapping, which takes no lock on the file | 4 | 2.90, 3.23 | 257, 285 | It costs more. |
