@@ -23,9 +23,12 @@ Duration Witness::sampling() const {
 }
 
 // While beats are slow so are probes, and thousands of needless words would slow both further.
+// But a silence counts from a parent's first word, so a parent waits only for as long as load makes
+// every beat slow. One beat that a lost packet has delayed says nothing about probes.
 Time Witness::tell_at(const Watch& watch) const {
   const Duration beat = settings_.beat_interval();
-  const Duration slowness = std::clamp(2 * patience_.seen().reply.length - beat, {}, 4 * beat);
+  Duration slowness = std::clamp(2 * patience_.seen().reply.length - beat, {}, 4 * beat);
+  if (watch.alone) slowness = std::min(slowness, patience_.of_others() - beat);
   return watch.began + sampling() / 4 + slowness;
 }
 

@@ -33,5 +33,33 @@ TEST(Witness, ASilenceDoesNotCountFromABeatThatTheNodeMayHaveAnswered) {
   EXPECT_EQ(words.back().sample.value_or(Sample()).watched, 100ms);
 }
 
+// How soon a witness first speaks of a silent node, after beats that took so long to their quorum.
+Duration time_to_first_word(const std::vector<Duration>& beats, bool alone) {
+  MemoryDisk disk;
+  const Log log = disk.found(1, genesis(5));
+  Patience patience(log.genesis().settings);
+  for (const Duration beat : beats) patience.note_reply(beat);
+  const SideProofs proofs(log.genesis().settings);
+  Witness witness(log.membership(), patience, proofs);
+  std::vector<Address> probes;
+  std::vector<Testimony> words;
+  witness.doubt(kStart, NodeId(2), alone);
+  for (Duration waited{}; waited < 1s; waited += 1ms) {
+    witness.flush(kStart + waited, probes, words);
+    if (!words.empty()) return waited;
+  }
+  return 1s;
+}
+
+TEST(Witness, OneSlowBeatAmongPromptOnesDoesNotDelayAParentsFirstWord) {
+  EXPECT_EQ(time_to_first_word({10ms, 150ms}, true), time_to_first_word({10ms}, true));
+}
+
+TEST(Witness, FirstWordsWaitWhileAllBeatsAreSlowAndAnObserversWaitsForAny) {
+  const Duration usual = time_to_first_word({10ms}, true);
+  EXPECT_EQ(time_to_first_word({140ms, 150ms}, true), usual + 200ms);
+  EXPECT_EQ(time_to_first_word({10ms, 150ms}, false), usual + 200ms);
+}
+
 }  // namespace
 }  // namespace pset::test
