@@ -86,9 +86,10 @@ Result<Names> expand_bracket(std::string_view ranges) {
 // Every head followed by every tail.
 Result<Names> combine(const Names& heads, std::string_view between, const Names& tails) {
   if (heads.size() * tails.size() > kMaxHosts) return too_many();
-  if (heads.back().size() + between.size() + tails.back().size() > kMaxNameBytes) {
-    return too_long();
-  }
+  const auto longest = [](const Names& names) {
+    return std::ranges::max_element(names, {}, &std::string::size)->size();
+  };
+  if (longest(heads) + between.size() + longest(tails) > kMaxNameBytes) return too_long();
   Names names;
   for (const std::string& head : heads) {
     for (const std::string& tail : tails) names.emplace_back(head).append(between).append(tail);

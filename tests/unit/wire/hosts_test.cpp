@@ -27,6 +27,7 @@ TEST(Hosts, BadBracketsAreNamed) {
     EXPECT_ERROR(expand_hosts(list), "more than 65536");
   }
   EXPECT_ERROR(expand_hosts(std::string(256, 'n')), "longer than 255");
+  EXPECT_ERROR(expand_hosts(std::string(253, 'n') + "[100,1]"), "longer than 255");
 }
 
 std::vector<std::string> lines_of(std::string_view file) {
