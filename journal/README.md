@@ -168,6 +168,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [figures-of-the-parts](figures-of-the-parts.md): The figures of pset's parts.
 - [figures-of-0.3](figures-of-0.3.md): The figures of 0.3.
 - [figures-before-0.5](figures-before-0.5.md): The performance page until 0.5.0.
+- [figures-before-0.7](figures-before-0.7.md): The parts of the performance page that were last measured before 0.7.0.
 
 ## Testing
 

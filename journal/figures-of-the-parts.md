@@ -1,7 +1,7 @@
 # The figures of pset's parts
 
 Each part's page once ended with its own measurements, which aged unseen. Now
-[Performance](../docs/performance.md#other-parts) has the headlines, and this file the whole tables and their methods.
+[figures-before-0.7](figures-before-0.7.md#other-parts) has the headlines, and this file the whole tables and their methods.
 Each was measured when its part was built, and not again for release 0.5.0.
 
 ## The fence
