@@ -112,3 +112,8 @@ These were measured when each part was built, mostly on shared cores. [The journ
 | `bench/fence/run` | 2,500 nodes: a barrier; Open MPI 5's addresses | 58; 870 ms |
 | | PMIx's maps of 40,000 ranks | Up to 228 MB a node, and 1.2 s in `MPI_Init` |
 | `bench/month/restart` | 2,500 nodes after 50,000 crashes | 38 MiB of files; a restart in 107 ms |
+
+## Not measured
+
+Not run at full size since 0.4.0: real disks, an idle job's cost, cuts that heal, `speed/flood`, bursts of loss, a p99 under loss alone, `tail/second-node` and `tail/disjoint-sets`.
+Nor were `bench/calls`, `bench/barrier` and `bench/world/start`. [Older figures](figures-before-0.5.md) exist for most.
