@@ -180,6 +180,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [independent-check](independent-check.md): A check written from the promises alone.
 - [record-check-0.7](record-check-0.7.md): What clients saw of 0.7.0 while nodes failed, against its promises.
 - [record-check-0.7-again](record-check-0.7-again.md): A second such check, with flushes and many worlds, and why `OUT_OF_TOUCH` concerns a whole attachment.
+- [release-checks-0.7](release-checks-0.7.md): Seeds, fuzzers and sanitizers before 0.7.0.
 - [newcomer-ensemble](newcomer-ensemble.md): An ensemble run from the manual alone, and what misled.
 - [promises-that-were-weakened](promises-that-were-weakened.md): The manual's contradictions, and what 0.5.0 weakened.
 - [quick-build-and-isolated-tests](quick-build-and-isolated-tests.md): A quicker build, and isolated tests.

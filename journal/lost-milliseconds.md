@@ -1,7 +1,7 @@
 # A crash's lost milliseconds, and a lost node at peak
 
 All runs had 2,500 nodes of 16 on a virtual machine with 32 AMD EPYC cores. Times are in ms, and the host stole under 3% unless stated.
-The switches are in 095975ca, on the branch `speed-switches`, which is never to be merged. The older profile is from b963e77e, on `speed-switches-old`.
+The switches are in commit 095975ca, and the older profile is from b963e77e. The history keeps both, but not their changes.
 
 ## What a crash has lost since 0.4.0
 
@@ -43,7 +43,7 @@ A silence counts from the first word, and under packet loss some beat is always 
 With so few losses the gain of 90 ms is uncertain by about 40.
 
 **A third of the first words still come after 260 to 440 ms.** The drill probably causes that. It stops a node's programs and then runs `nft`, and until that takes effect the kernel answers probes.
-A witness leaves a kernel that has answered alone for 300 ms. The branch `drill-silent-kernel` silences the kernel at once. It is not merged, because the host was busy during its only runs.
+A witness leaves a kernel that has answered alone for 300 ms. Commit d59b5090 silences the kernel at once. It was not taken, because the host was busy during its only runs.
 
 **The target, a p99 of 900, is missed.** The stages after the silence take about 350 on these cores, so even the idle job's silence of 560 would leave the median at 910.
 

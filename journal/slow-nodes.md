@@ -47,3 +47,9 @@ So the threads are made once, and wake at multiples of 5 s of the coordinator's 
 Only two cores are probed. The walk through the job's processes is made only for a rank that has waited for 3% of its time.
 
 Swapping a slow node was left out. The worst of 128 cores is noisier than one, and no real node has been measured.
+
+## A miss that was the benchmark's
+
+The first run with ten jobs side by side did not name the rogue's node within 150 s. In a repeat, that rank's `schedstat` showed a wait of 11% of the time, where the rogue was to take 20%.
+All rogues were in the benchmark's session, and Linux divides one share of CPU among a session's processes. With a session for each, the rank waited 20%, and its node was named after 72 s.
+The product was not changed. It follows that a loss of 11% is too near the margin of 10 points to be named.
