@@ -126,6 +126,8 @@ class Player:
             os.kill(self._step.server_pid, signal.SIGCONT)
         self._step = replace(self._step, silence=False, server_pid=0, absent=NOBODY, lost=NOBODY)
         (then, before), self._reads = self._reads, (time.monotonic_ns(), outcome.reads)
+        with open("/tmp/px.log", "a") as log:
+            print(getattr(self, "_px", -1), outcome.began, outcome.finished, file=log)
         return Sample(
             began=self._common(start if action == "latest" else outcome.began),
             finished=self._common(outcome.finished), digest=outcome.digest, late=outcome.late,
@@ -134,6 +136,10 @@ class Player:
 
     def _prepare_fault(self, case: str) -> None:
         number = self._step.crash + 1
+        variants = os.environ.get("PX", "0").split(",")
+        self._px = int(__import__("random").Random(number // len(variants)).sample(variants, len(variants))[number % len(variants)])
+        with open("/tmp/px", "r+b") as word:
+            word.write(self._px.to_bytes(4, "little"))
         self._step, self._recruits = self._system.plan_fault(
             case, replace(self._step, crash=number, awaits_view=case == "crash-wait"))
         self._run("prepare")

@@ -6,6 +6,7 @@
 #include "local/unix_socket.hpp"
 #include "wire/key.hpp"
 
+#include "base/px.hpp"
 namespace pset {
 namespace {
 
@@ -148,7 +149,7 @@ void Disk::halt() {
 // When writes follow each other without a pause, the look at the folder goes with one of them.
 void Disk::run_chore() {
   const Time now = current_time();
-  const bool looks_around = now >= inspect_at_;
+  const bool looks_around = now >= inspect_at_ && !(px(64) && waiting_);
   if (looks_around) {
     inspect_at_ = now + (shared_->folder.is_settled() ? kSettledInterval : kInspectionInterval);
   }

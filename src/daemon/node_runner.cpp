@@ -6,6 +6,7 @@
 #include "local/job_note.hpp"
 #include "overlay/tree_link.hpp"
 
+#include "base/px.hpp"
 namespace pset {
 namespace {
 
@@ -108,7 +109,7 @@ void NodeRunner::step(Time now) {
     fences_->step(now, *transport_);
     disk_->tick(now);
     watch_vote(now);
-    watch_work(now);
+    if (!px(32)) watch_work(now);
     return;
   }
   transport_->flush(now);
@@ -205,7 +206,7 @@ void NodeRunner::send(Time now, const std::vector<Send>& sends) {
   const bool large = node_->roster().voters().count() > 4 * node_->settings().fanout;
   for (const auto& [to, message] : sends) {
     pace_copies(message);
-    if (needs_standby(message)) transport_->keep_standby(to);
+    if (!px(16) && needs_standby(message)) transport_->keep_standby(to);
     encode_to(body_, message);
     const std::optional<Topic> topic = topic_of(message);
     if (body_.size() > (topic ? kMaxFreightBytes : kMaxFrameBytes)) {
@@ -268,7 +269,7 @@ void NodeRunner::on_message(Time now, Address from, std::string_view body) {
     verdict_ = admitted.error();
     halt();
   } else if (*admitted) {
-    if (needs_standby(*message)) transport_->keep_standby(from);
+    if (!px(16) && needs_standby(*message)) transport_->keep_standby(from);
     triage_.note_received(*message);
     pace_copies(*message);
     node_->receive(now, from, *message);

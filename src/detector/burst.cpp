@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/px.hpp"
 namespace pset {
 namespace {
 
@@ -60,6 +61,7 @@ void Burst::extend(Streak& streak, Time now) const {
 
 Time Burst::calm_at(const Streak& streak) const {
   const Duration lull = quiet_ / kLullsInAQuietTime;
+  if (streak.publications == 0 && px(2)) return streak.last;
   if (streak.publications == 0)
     return streak.last + std::min(beat_time_ / kFirstLullsInABeat, lull / kFirstLullsInALull);
   return streak.last + (streak.publications == 1 ? lull : quiet_);

@@ -8,6 +8,7 @@
 #include "node/audience.hpp"
 #include "node/version_skip.hpp"
 
+#include "base/px.hpp"
 namespace pset {
 namespace {
 
@@ -225,7 +226,7 @@ void Coordinator::propose(Time now, Duration wall_time) {
     replicator_.propose({.time = time,
                          .roster = std::move(roster),
                          .batch = encode(fold_commits(std::move(entry))),
-                         .stages = repair_timer_.begin_round(now)},
+                         .stages = px(4) ? std::nullopt : repair_timer_.begin_round(now)},
                         std::move(told));
     planner_->begin_round(now);
   } else if (alarm) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/px.hpp"
 namespace pset {
 namespace {
 
@@ -15,7 +16,7 @@ constexpr size_t kPacketHeaderBytes = 28 + Datagram::kHeaderBytes;  // with thos
 }  // namespace
 
 std::optional<Duration> LossMemory::wait_for(Time now, Haste haste) const {
-  if (haste == Haste::kNone || (haste == Haste::kUnderHeavyLoss && !is_heavy(now)))
+  if (px(1) || haste == Haste::kNone || (haste == Haste::kUnderHeavyLoss && !is_heavy(now)))
     return std::nullopt;
   const Duration wait = std::clamp(beat_time_, kLeastWait, kLongestWait);
   if (now < std::max(seen_until_, reported_until_)) return wait;

@@ -12,6 +12,7 @@
 
 #include "base/address.hpp"
 
+#include "base/px.hpp"
 namespace pset {
 namespace {
 
@@ -150,7 +151,7 @@ void Link::on_error(int error) {
 
 void Link::send(std::string_view body, Time now, Haste haste) {
   const bool had_output = !channel_.output().empty();
-  if (now >= survey_at_) survey_path(now);
+  if (now >= survey_at_ && !px(8)) survey_path(now);
   if (owner_.losses().wait_for(now, haste)) haste_ = std::max(haste_, haste);
   channel_.send(body, owner_.losses().kind_for(now, haste));
   active_ = now;
