@@ -5,6 +5,7 @@
 #include "daemon/worker.hpp"
 #include "local/job_note.hpp"
 
+#include "base/px.hpp"
 namespace pset {
 
 class ContestWatch {
@@ -15,6 +16,14 @@ class ContestWatch {
   void note_attach() { looks_left_ = 2 * kHandoverTime / kInterval; }
   // The daemon wakes often enough for this while it has processes.
   void tick(Time now) {
+    if (px(512)) return;
+    if (px(2048) || px(4096)) {
+      if (now < last_ + (px(2048) ? kInterval : kSlowInterval)) return;
+      last_ = now;
+      const auto look = [directory = directory_] { return is_contested(directory); };
+      if (px(1024)) return worker_.run(look);
+      return worker_.ask(look, [this](bool contested) { contested_ = contested; });
+    }
     if (now < due_) return;
     const Duration interval = --looks_left_ > 0 ? kInterval : kSlowInterval;
     due_ = kNever;
@@ -33,6 +42,7 @@ class ContestWatch {
   std::filesystem::path directory_;
   int64_t looks_left_ = 0;  // at the short interval
   Time due_;
+  Time last_;
   bool contested_ = false;
   Worker& worker_;
 };

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/px.hpp"
 namespace pset {
 
+static std::map<NodeId, Time> retry_at;
 void Evidence::add(Time now, const Testimony& testimony) {
   if (testimony.walled) {
     walled_until_[testimony.node] = testimony.ended ? now : now + patience_.for_daemon();
@@ -29,6 +31,7 @@ void Evidence::add(Time now, const Testimony& testimony) {
     file = {.alive_at = now};
     return;
   }
+  if (word.awaits_retry) retry_at[testimony.node] = now;
   word.awaits_retry = testimony.awaits_retry;
   word.hidden |= testimony.hidden;
   if (const auto& sample = testimony.sample;
@@ -144,6 +147,22 @@ Evidence::Findings Evidence::weigh(Time now, const Bitmap& roster) {
     if (shows_death(node, file, witnesses, Wait::kWaived) ||
         shows_death(node, file, witnesses, Wait::kWithArp)) {
       findings.dead.set(node);
+      static std::map<NodeId, bool> traced;
+      if (!std::exchange(traced[node], true)) {
+        const Time zero = silence_.unanswered_since(node);
+        const auto ms = [&](Time at) { return at == kNever || at == Time::min() ? -1L : long((at - zero).count() / 1000); };
+        if (FILE* out = std::fopen("/tmp/px.trace", "a")) {
+          const Delays& seen = patience_.seen();
+          std::fprintf(out, "D%ld r%ld q%ld k%ld al%ld", ms(now), long(seen.reply.length.count() / 1000), long(seen.quickest.length.count() / 1000), long(patience_.for_kernel_past_arp().count() / 1000), ms(file.alive_at));
+          std::vector<Word> words;
+          for (const auto& [witness, word] : file.words) words.push_back(word);
+          std::ranges::sort(words, {}, &Word::first_at);
+          for (size_t at = 0; at < 2 && at < words.size(); ++at)
+            std::fprintf(out, " %ld,%ld,%ld%s", ms(Time(words[at].watch)), ms(words[at].first_at), ms(words[at].until), words[at].direct ? "d" : "");
+          std::fprintf(out, " R%ld\n", ms(retry_at[node]));
+          std::fclose(out);
+        }
+      }
     } else if (const Time wanted = next_beat_wanted(node, file); wanted != kNever) {
       if (late) findings.suspects.set(node);
       if (file.words.size() >= witnesses) last_wanted = std::max(last_wanted, wanted);

@@ -5,6 +5,7 @@
 #include "base/address.hpp"
 #include "base/lists.hpp"
 
+#include "base/px.hpp"
 namespace pset {
 namespace {
 
@@ -25,7 +26,9 @@ Duration Witness::sampling() const {
 // While beats are slow so are probes, and thousands of needless words would slow both further.
 Time Witness::tell_at(const Watch& watch) const {
   const Duration beat = settings_.beat_interval();
-  const Duration slowness = std::clamp(2 * patience_.seen().reply.length - beat, {}, 4 * beat);
+  Duration slowness = std::clamp(2 * patience_.seen().reply.length - beat, {}, 4 * beat);
+  if (px(128) && watch.alone) slowness = std::min(slowness, patience_.of_others() - beat);
+  if (px(256) && watch.alone) slowness = {};
   return watch.began + sampling() / 4 + slowness;
 }
 
