@@ -108,6 +108,8 @@ class Player:
             os.kill(self._step.server_pid, signal.SIGCONT)
         self._step = replace(self._step, silence=False, server_pid=0, absent=NOBODY, lost=NOBODY)
         (then, before), self._reads = self._reads, (time.monotonic_ns(), outcome.reads)
+        with open("/tmp/px.log", "a") as log:
+            print(0, outcome.began, outcome.finished, file=log)
         return Sample(
             began=self._common(start if action == "latest" else outcome.began),
             finished=self._common(outcome.finished), digest=outcome.digest, late=outcome.late,
