@@ -188,14 +188,19 @@ void Cluster::mark_dead(Child& child, Moment moment) {
 
 Nanos Cluster::silence(const Children& children) { return signal_all(children, SIGSTOP); }
 
+Nanos Cluster::silence_with_kernel(const Children& children) {
+  const Nanos last = silence(children);
+  for (const ChildPointer& child : children) {
+    if (child->alive && child->is_daemon()) deafen(child->pid);
+  }
+  return last;
+}
+
 Nanos Cluster::kill(const Children& children, std::optional<Nanos> since) {
   return put_down(children, SIGKILL, since.value_or(now()));
 }
 
 Nanos Cluster::unplug(const Children& children, Nanos since) {
-  for (const ChildPointer& child : children) {
-    if (child->alive && child->is_daemon()) deafen(child->pid);
-  }
   return put_down(children, SIGSTOP, since);
 }
 

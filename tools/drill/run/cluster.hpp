@@ -53,6 +53,8 @@ class Cluster {
   Nanos thaw(const Children& children);
   // Stops them without a record, for a kill that follows.
   static Nanos silence(const Children& children);
+  // As silence(), and the kernel no longer answers on their daemons' sockets. It can't be undone.
+  static Nanos silence_with_kernel(const Children& children);
 
   // Collects children that have ended, and returns those that nobody had killed.
   [[nodiscard]] std::vector<Crash> reap();

@@ -95,12 +95,12 @@ Injector::Hit Injector::pause(const Children& children) {
   return {cluster_.freeze(frozen), [this, frozen] { return cluster_.thaw(frozen); }};
 }
 
-// Stopping them first makes the silence begin at a known instant, however long nft takes. The cut
+// Silencing them first makes the outage begin at a known instant, however long nft takes. The cut
 // then keeps the kernel's goodbyes from getting out.
 Nanos Injector::power_off(const Event& event, const Nodes& nodes) {
   const Children children = cluster_.everything_on(nodes);
   const Nanos from = now();
-  const Nanos last = Cluster::silence(children);
+  const Nanos last = Cluster::silence_with_kernel(children);
   const Nodes own = cluster_.own(nodes);
   unpowered_.insert(own.begin(), own.end());
   enforce();
