@@ -35,7 +35,7 @@ Standing standing_of(Label label, const Directory& directory) {
 }  // namespace
 
 Programs::SupervisorId Programs::add_supervisor(pid_t pid) {
-  supervisors_[++last_supervisor_] = {pid, Lineage::of(pid).pids.size() - 1};
+  supervisors_[++last_supervisor_] = {pid, Kinship::of(pid).pids.size() - 1};
   return last_supervisor_;
 }
 
@@ -64,12 +64,12 @@ void Programs::recall(SupervisorId id, const std::vector<supervision::Rank>& ran
 
 void Programs::add(ProcessId process, pid_t pid) {
   if (watched_.contains(process)) return;
-  Stray stray{Lineage::of(pid)};
-  for (pid_t next = stray.lineage.parent; next > 0; next = Lineage::of(next).parent) {
+  Stray stray{Kinship::of(pid)};
+  for (pid_t next = stray.kinship.parent; next > 0; next = Kinship::of(next).parent) {
     stray.ancestors.push_back(next);
     if (is_supervisor(next)) break;
   }
-  const bool is_wrapped = pid > 0 && !is_supervisor(stray.lineage.parent);
+  const bool is_wrapped = pid > 0 && !is_supervisor(stray.kinship.parent);
   watched_[process] = {{.process = process, .standing = Standing::kExpected},
                        is_wrapped ? open_pidfd(pid) : Descriptor(),
                        updates_};
@@ -78,7 +78,7 @@ void Programs::add(ProcessId process, pid_t pid) {
 }
 
 bool Programs::find_task(ProcessId process, Label label, Stray& stray) {
-  const Lineage& lineage = stray.lineage;
+  const Kinship& kinship = stray.kinship;
   const auto adopt = [&](Task& task, pid_t pid, pid_t session) {
     Program& program = watched_.at(process).program;
     program.pid = pid;
@@ -91,21 +91,21 @@ bool Programs::find_task(ProcessId process, Label label, Stray& stray) {
   for (auto& [id, supervisor] : supervisors_) {
     const size_t depth = supervisor.depth;
     const bool descends =
-        std::ranges::count(stray.ancestors, supervisor.pid) != 0 && depth < lineage.pids.size();
+        std::ranges::count(stray.ancestors, supervisor.pid) != 0 && depth < kinship.pids.size();
     const bool shares_ids = descends || (depth == 0 && supervisor.pid > 0);
     has_supervisor = has_supervisor || descends;
     for (auto& [its_label, task] : supervisor.tasks) {
       if (its_label == label) namesakes.push_back(&task);
       const auto claim = std::ranges::find(task.claims, process, &Program::process);
-      if (lineage.pids[0] == 0 && claim != task.claims.end())
+      if (kinship.pids[0] == 0 && claim != task.claims.end())
         return adopt(task, claim->pid, claim->session);
       if (!shares_ids || task.session <= 0) continue;
-      if (lineage.sessions[depth] != task.session && !(descends && its_label == label)) continue;
-      return adopt(task, lineage.pids[depth], lineage.sessions[depth]);
+      if (kinship.sessions[depth] != task.session && !(descends && its_label == label)) continue;
+      return adopt(task, kinship.pids[depth], kinship.sessions[depth]);
     }
   }
   // Another launch's label is often shared with a process that has no task.
-  const bool may_go_by_label = !has_supervisor && (label.launch == 0 || lineage.pids[0] == 0);
+  const bool may_go_by_label = !has_supervisor && (label.launch == 0 || kinship.pids[0] == 0);
   if (!std::exchange(stray.is_new, false) || !may_go_by_label || namesakes.size() != 1)
     return false;
   std::vector<ProcessId>& known = namesakes[0]->processes;

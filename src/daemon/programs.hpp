@@ -11,7 +11,7 @@
 #include <functional>
 #include <map>
 
-#include "daemon/lineage.hpp"
+#include "daemon/kinship.hpp"
 #include "directory/directory.hpp"
 #include "local/supervision.hpp"
 
@@ -42,7 +42,7 @@ class Programs {
   };
   // A process that is not known to be any task's.
   struct Stray {
-    Lineage lineage;
+    Kinship kinship;
     std::vector<pid_t> ancestors;  // up to the first supervisor
     bool is_new = true;            // no task that is added later can have started it
   };

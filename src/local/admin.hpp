@@ -216,7 +216,7 @@ using Reply = std::variant<Failure, Status, Entries>;
 
 // Each message begins with this. A daemon skips fields that it does not know, so one of another
 // release would do half of what it is asked. No older release can decode its first byte.
-constexpr std::string_view kBanner{"\0pset admin 2\n", 14};
+constexpr std::string_view kBanner{"\0pset admin 3\n", 14};
 
 template <class Message>
 [[nodiscard]] std::string with_banner(const Message& message) {

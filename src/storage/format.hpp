@@ -13,7 +13,7 @@ namespace pset::log_format {
 
 constexpr const char* kFileName = "log";
 constexpr const char* kArchiveName = "archive";
-constexpr uint32_t kVersion = 8;
+constexpr uint32_t kVersion = 9;
 constexpr size_t kFileHeaderBytes = 36;
 constexpr size_t kRecordHeaderBytes = 16;
 constexpr size_t kPieceHeaderBytes = 8;

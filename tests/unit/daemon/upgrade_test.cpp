@@ -77,6 +77,21 @@ class Upgrade : public testing::Test {
     EXPECT_EQ(kept.fate, MemoryCheckpoint::Fate::kCommitted);
   }
 
+  void expect_the_ensemble_of_format_8(int64_t flushed_by_long, int64_t flushed_by_late) {
+    const Directory& directory = node_->directory();
+    for (const char* name : {"short", "long", "late"}) ASSERT_NE(directory.world(name), nullptr);
+    EXPECT_EQ(directory.world("short")->end.value_or(End{.status = 1}).status, 0);
+    EXPECT_EQ(directory.world("short")->flush.list.at(0).number, 3);
+    EXPECT_FALSE(directory.world("long")->end);
+    EXPECT_EQ(directory.world("long")->state.set, (SetName{"long", Version(2)}));
+    EXPECT_EQ(directory.world("long")->state.restarts, 1);
+    EXPECT_EQ(directory.world("long")->flush.list.at(0).number, flushed_by_long);
+    EXPECT_EQ(directory.world("late")->ranks, 2);
+    EXPECT_EQ(directory.world("late")->flush.list.at(0).number, flushed_by_late);
+    EXPECT_EQ(directory.processes().departure(ProcessId(4)), Cause::kNodeSilent);
+    EXPECT_EQ(directory.ended().value_or(End{}).status, 75);
+  }
+
   Scratch dir_;
   std::unique_ptr<DurableLog> log_;
   std::unique_ptr<Node> node_;
@@ -158,6 +173,20 @@ TEST_F(Upgrade, FromFormat7) {
   EXPECT_EQ(directory.processes().departure(ProcessId(3)), Cause::kNodeSilent);
   ASSERT_NE(directory.world("coupled"), nullptr);
   EXPECT_EQ(directory.world("coupled")->on_disk.value_or(WorldCheckpoint()).value, 60);
+}
+
+// By psetd at commit 76b54be, in an ensemble with flushes. One world had finished, one had lost a
+// node, and one came from `pset start`. It must never be remade.
+TEST_F(Upgrade, FromFormat8) {
+  replay("format_8_log.bin", make_address(0x7fc04001, 20067));
+  expect_the_ensemble_of_format_8(16, 14);
+}
+
+// Another run of that job, in which a snapshot holds the worlds' records.
+TEST_F(Upgrade, FromASnapshotOfFormat8) {
+  std::filesystem::copy(unit_folder() / "daemon" / "format_8_archive.bin", dir_.path() / "archive");
+  replay("format_8_compacted_log.bin", make_address(0x7fa12001, 21977));
+  expect_the_ensemble_of_format_8(22, 21);
 }
 
 // The numbers are those of the fields in which format 7 had its one world.

@@ -260,7 +260,7 @@ TEST_F(Log, ANewerFormatIsRefusedAndLeftAlone) {
   flipped[8] ^= 8;  // one bit, to a version that is not newer
   for (const std::string& header : {newer, flipped, newer.substr(0, 12) + "another layout"}) {
     dir_.write("log", header + records);
-    EXPECT_ERROR(open(), "format version 9");
+    EXPECT_ERROR(open(), "format version 10");
     EXPECT_EQ(dir_.read("log"), header + records);
   }
 }

@@ -1,4 +1,4 @@
-#include "daemon/lineage.hpp"
+#include "daemon/kinship.hpp"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -34,7 +34,7 @@ std::vector<pid_t> numbers_after(const std::string& text, std::string_view key, 
 
 }  // namespace
 
-Lineage Lineage::of(pid_t pid) {
+Kinship Kinship::of(pid_t pid) {
   if (pid <= 0) return {{0}, {0}};
   const std::string status = status_of(pid);
   return {numbers_after(status, "\nNSpid:", pid), numbers_after(status, "\nNSsid:", ::getsid(pid)),
