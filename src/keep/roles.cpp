@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "directory/holders.hpp"
 
 namespace pset::keep {
 namespace {
@@ -19,14 +20,24 @@ std::map<uint64_t, uint32_t> places_known_to(const Role& other, const Role& role
   return places;
 }
 
+bool reaches_beyond(const Set& set, const WorldBounds& bounds) {
+  bool has_outsider = bounds.spanning_sets.contains(set.id.name);
+  if (!has_outsider)
+    holders_of(set.members).for_each_apart(bounds.members, [&](ProcessId) { has_outsider = true; });
+  return has_outsider;
+}
+
 }  // namespace
 
-Role role_in(const View& view, ProcessId process, uint32_t program) {
+Role role_in(const View& view, ProcessId process, uint32_t program,
+             const std::optional<WorldBounds>& bounds) {
   Role role{program};
   view.for_each([&](const SetPointer& set) {
     if (set->id.name.starts_with(kLinkReport)) return;
+    const std::optional<uint32_t> rank = set->members.rank_of(process);
+    if (rank && bounds && reaches_beyond(*set, *bounds)) return;
     const uint64_t name = role.sets.emplace_back(hash_bytes(set->id.name));
-    if (const auto rank = set->members.rank_of(process)) role.places[name] = *rank;
+    if (rank) role.places[name] = *rank;
   });
   std::ranges::sort(role.sets);
   return role;

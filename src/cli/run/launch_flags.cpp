@@ -86,6 +86,19 @@ void check_no_set_shrinks(const std::string& world, const Layout& layout, const 
   }
 }
 
+std::set<std::string> sets_that_span_worlds(const Layout& layout, const RanksBySet& sets) {
+  std::vector<const WorldTerms*> world_of(named_ranks(layout));
+  for (const WorldTerms& world : layout.worlds)
+    for_each_number(sets.at(world.set), [&](uint32_t rank) { world_of[rank] = &world; });
+  std::set<std::string> spanning;
+  for (const auto& [name, ranks] : sets) {
+    std::set<const WorldTerms*> worlds;
+    for_each_number(ranks, [&](uint32_t rank) { worlds.insert(world_of[rank]); });
+    if (worlds.size() > 1) spanning.insert(name);
+  }
+  return spanning;
+}
+
 // A --program that no world of the layout names may be for one that `pset start` will.
 void plan_worlds(launch::Plan& plan, const Layout& layout, const RanksBySet& sets,
                  uint64_t keep_bytes) {
@@ -95,6 +108,7 @@ void plan_worlds(launch::Plan& plan, const Layout& layout, const RanksBySet& set
                   "its layout can't have [[world]]");
   }
   plan.many_worlds = true;
+  plan.spanning_sets = sets_that_span_worlds(layout, sets);
   for (const WorldTerms& world : layout.worlds) {
     for (const launch::Program& program : plan.programs) {
       const auto part = sets.find(program.set);

@@ -97,6 +97,8 @@ struct Plan {
   std::string program_name;  // as in that world's terms
   // For each of the layout's worlds, the sets that have a --program and some of its ranks.
   std::map<std::string, std::set<std::string>> parts_of_worlds;
+  // The layout's sets that have ranks both within some world and outside it.
+  std::set<std::string> spanning_sets;
 
   // Those of `programs` that the declared world runs.
   [[nodiscard]] std::vector<Program> programs_for(const WorldTerms& terms) const;

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "directory/holders.hpp"
 #include "flush/service.hpp"
 #include "wire/stream.hpp"
 
@@ -24,8 +25,10 @@ keep::Cast cast_of(const World& world, const Plan& own, const Plan& node) {
         std::ranges::find(node.programs, own.programs.at(rank.program).set, &Program::set) -
         node.programs.begin();
   }
+  std::optional<keep::WorldBounds> bounds;
+  if (node.many_worlds) bounds = {holders_of(set->members), node.spanning_sets};
   const auto role_in = [=](const View& view, uint32_t rank) {
-    return keep::role_in(view, set->members.at(rank), programs.at(rank));
+    return keep::role_in(view, set->members.at(rank), programs.at(rank), bounds);
   };
   keep::Cast cast;
   for (const auto& [rank, program] : programs) cast.at_start[rank] = role_in(world.view, rank);
