@@ -38,7 +38,7 @@ void Attendance::absorb(const Change& change, const Replica& replica) {
       visit.value = met.value;
       visit.view = replica.current();
       visit.past = {replica.view().all_meetings(met.set.name),
-                    met.committed.value_or(PSET_NO_VALUE)};
+                    met.committed.value_or(PSET_NO_VALUE), met.root_port};
     }
   }
   std::erase_if(visits_, [&](const Visit& visit) { return is_superseded(visit, replica); });

@@ -13,7 +13,8 @@ namespace pset {
 struct Past {
   uint64_t meetings = 0;
   int64_t committed = PSET_NO_VALUE;
-  PSET_FIELDS(meetings, committed)
+  uint32_t root_port = 0;  // as in the Met
+  PSET_FIELDS(meetings, committed, root_port)
 };
 
 struct Visit {

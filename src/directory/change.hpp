@@ -74,7 +74,8 @@ struct Met {
   int64_t value = PSET_NO_VALUE;     // the least given, or else Directory::kept_value()
   std::optional<int64_t> committed;  // Directory::committed_value()
   bool offered = false;              // a member came by a standing offer, and so may not know of it
-  PSET_FIELDS(set, meeting, value, committed, offered)
+  uint32_t root_port = 0;  // for a declared world's rank 0; no other world on its node has it
+  PSET_FIELDS(set, meeting, value, committed, offered, root_port)
 };
 
 // What a Reserve is granted.

@@ -4,6 +4,7 @@
 
 #include "directory/commit_rows.hpp"
 #include "directory/family.hpp"
+#include "directory/inheritance.hpp"
 
 namespace pset {
 namespace {
@@ -68,12 +69,14 @@ void Directory::note_losses(const Change& change, Index index) {
   }
 }
 
-Result<> Directory::apply_layout(Index index, Duration time, const Layout& layout) {
-  if (Result<> checked = check_layout(layout); !checked) return checked;
+Result<> Directory::apply_layout(Index index, Duration time, const Layout& whole) {
+  if (Result<> checked = check_layout(whole); !checked) return checked;
+  const Layout layout = remaining_layout(whole);
   layout_ = layout;
   layout_.worlds = std::vector<WorldTerms>();
   layout_.finished = std::vector<FinishedWorld>();
   worlds_.declare(index, time, layout);
+  worlds_.inherit(whole.inherited);
   layout_ranks_ = named_ranks(layout);
   layout_sets_made_ = 0;
   for (const LayoutSet& set : layout.sets) {

@@ -116,7 +116,7 @@ class Directory {
   [[nodiscard]] const ProcessTable& processes() const { return processes_; }
   [[nodiscard]] const FaultMemory& faults() const { return faults_; }
   [[nodiscard]] const Blocks& blocks() const { return blocks_; }
-  // Without its worlds, and without its sets once they all exist.
+  // As remaining_layout() gives it, without its worlds, and without its sets once they all exist.
   [[nodiscard]] const Layout& layout() const { return layout_; }
   // Ids up to this one are kept for the layout's ranks.
   [[nodiscard]] uint32_t layout_ranks() const { return layout_ranks_; }
@@ -137,7 +137,7 @@ class Directory {
     PSET_ALL_FIELDS(last, committed, committed_in)
   };
 
-  [[nodiscard]] Result<> apply_layout(Index index, Duration time, const Layout& layout);
+  [[nodiscard]] Result<> apply_layout(Index index, Duration time, const Layout& whole);
   [[nodiscard]] Result<> apply_departed(const Departed& departed, Duration time);
   [[nodiscard]] Result<> apply_enlisted(const Enlisted& enlisted, Duration time);
   [[nodiscard]] Result<> apply_processes(const Change& change, Duration time);

@@ -25,10 +25,18 @@ bool has_lost_only_finished(const Directory& directory, const WorldState& state,
   if (!state.current || state.dispensable.empty() || !before || !after) return false;
   const Slots old_list = before->members.slots();
   const Slots new_list = after->members.slots();
-  const auto is_harmless = [&](Slot old_slot, Slot new_slot) {
-    if (old_slot == new_slot || is_vacant(old_slot)) return true;
-    const std::optional<ProcessRecord> record = directory.process(holder(old_slot));
+  const auto is_dispensable = [&](Slot slot) {
+    if (is_vacant(slot)) return true;
+    const std::optional<ProcessRecord> record = directory.process(holder(slot));
     return record && state.dispensable.test(record->node);
+  };
+  if (new_list.size() < old_list.size() && state.size != 0) {
+    const auto stays = [&](Slot slot) { return after->members.rank_of(holder(slot)).has_value(); };
+    return std::ranges::all_of(old_list,
+                               [&](Slot slot) { return is_dispensable(slot) || stays(slot); });
+  }
+  const auto is_harmless = [&](Slot old_slot, Slot new_slot) {
+    return old_slot == new_slot || is_dispensable(old_slot);
   };
   return old_list != new_list && std::ranges::equal(old_list, new_list, is_harmless);
 }
@@ -109,7 +117,9 @@ void Directory::apply_world_meeting(Index index, Duration time, const Met& met) 
   if (declares_worlds() || family_of(first) == launchers) {
     WorldRecord* world =
         declares_worlds() ? worlds_.edit(index, name) : &worlds_.infer(index, name);
-    if (world != nullptr) world->state.begin(met.set, view_.all_meetings(name) - 1, time);
+    if (world == nullptr) return;
+    world->state.begin(met.set, view_.all_meetings(name) - 1, time);
+    world->state.root_port = met.root_port;
   } else if (const auto record = process(first); record && blocks_.runs(record->node, name)) {
     WorldState& state = worlds_.infer(index, name).state;
     state.begin(met.set, state.in_place ? state.restarts + 1 : 0, time);
@@ -136,8 +146,13 @@ Result<> Directory::apply_worlds(Index index, Duration time, const Change& chang
       world.suspects.set(swapped->node);
     });
   }
-  if (const auto& note = change.note)
-    with_world(note->world.name, [&](WorldRecord& world) { world.state.apply(time, *note); });
+  if (const auto& note = change.note) {
+    with_world(note->world.name, [&](WorldRecord& world) {
+      world.state.apply(time, *note);
+      if (const auto* ended = std::get_if<RanksEnded>(&note->what))
+        world.state.size = ended->world_size;
+    });
+  }
   for (const auto& named : before)
     with_world(named.first, [&](WorldRecord& world) { apply_world_version(world, named.second); });
   for (const Met& met : change.met) apply_world_meeting(index, time, met);
@@ -150,6 +165,9 @@ Result<> Directory::apply_worlds(Index index, Duration time, const Change& chang
       world.flush.apply(*note, world.state.set.version);
       if (const std::optional<End> outcome = outcome_of(world, false)) world.end = outcome;
     });
+  }
+  if (const auto& status = change.status) {
+    for (const std::string& name : status->lost_outputs) worlds_.note_lost_output(index, name);
   }
   for (const EndWorld& ended : change.worlds_ended) {
     if (Result<> done = worlds_.end(index, time, ended); !done) return done;

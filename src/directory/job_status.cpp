@@ -4,10 +4,12 @@ namespace pset {
 
 void JobStatus::apply(const StatusChange& change) {
   if (change.stake) {
-    const auto [node, stake, only_flushes] = *change.stake;
+    const auto& [node, stake, only_flushes, only_serves, folder_mark] = *change.stake;
     stake != Stake::kNone ? awaited_.set(node) : awaited_.clear(node);
     stake == Stake::kResults ? with_results_.set(node) : with_results_.clear(node);
     only_flushes ? flushing_.set(node) : flushing_.clear(node);
+    only_serves ? serving_.set(node) : serving_.clear(node);
+    if (folder_mark) folders_.note(node, *folder_mark);
     supervised_.set(node);
     outdated_.clear(node);
   }

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "directory/folder_votes.hpp"
 #include "directory/request.hpp"
 
 namespace pset {
@@ -20,9 +21,11 @@ constexpr int kResultsLost = EX_IOERR;
 struct NodeStake {
   NodeId node;
   Stake stake = Stake::kNone;
-  bool only_flushes = false;  // as in Supervision
+  bool only_flushes = false;               // as in Supervision
+  bool only_serves = false;                // as in Supervision
+  std::optional<std::string> folder_mark;  // as in Supervision
   [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
-  PSET_FIELDS(node, stake, only_flushes)
+  PSET_FIELDS(node, stake, only_flushes, only_serves, folder_mark)
 };
 
 // The caller of pset_end.
@@ -43,7 +46,9 @@ struct StatusChange {
   Runs finished;                    // as in Supervision
   Bitmap staked;                    // nodes without a stake, on which a spare gets a rank
   std::optional<End> deferred;      // see End::when_deserted
-  PSET_FIELDS(stake, loss, exits, provisional, conclusion, caller, finished, staked, deferred)
+  std::vector<std::string> lost_outputs;  // as in Supervision
+  PSET_FIELDS(stake, loss, exits, provisional, conclusion, caller, finished, staked, deferred,
+              lost_outputs)
 };
 
 class JobStatus {
@@ -63,6 +68,9 @@ class JobStatus {
   [[nodiscard]] const Bitmap& outdated() const { return outdated_; }
   // Those of them whose results are safe, and that stay only for the last flush.
   [[nodiscard]] const Bitmap& flushing() const { return flushing_; }
+  // Those of them that wait only for their services' ranks.
+  [[nodiscard]] const Bitmap& serving() const { return serving_; }
+  [[nodiscard]] const FolderVotes& folders() const { return folders_; }
   // Never kMembers: a daemon logs that as kRanks, for as long as it holds.
   [[nodiscard]] Stake stake_of(NodeId node) const;
   // The first that was reported. It takes the place of an end with status 0.
@@ -87,10 +95,12 @@ class JobStatus {
   Bitmap outdated_;
   Bitmap flushing_;
   std::optional<End> deferred_;
+  Bitmap serving_;
+  FolderVotes folders_;
 
  public:
   PSET_ALL_FIELDS(awaited_, with_results_, loss_, provisional_, conclusion_, caller_, supervised_,
-                  last_enlistment_, outdated_, flushing_, deferred_)
+                  last_enlistment_, outdated_, flushing_, deferred_, serving_, folders_)
 };
 
 }  // namespace pset

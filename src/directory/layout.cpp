@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "directory/id_set.hpp"
+#include "directory/inheritance.hpp"
 #include "directory/layout_worlds.hpp"
 #include "directory/limits.hpp"
 
@@ -178,7 +179,7 @@ std::optional<LayoutFault> find_fault(const Layout& layout) { return first_fault
 
 Result<> check_layout(const Layout& layout) {
   const std::optional<LayoutFault> fault = first_fault(layout, true);
-  if (!fault) return {};
+  if (!fault) return layout.inherited.empty() ? Result<>() : check_layout(remaining_layout(layout));
   if (fault->world) {
     return fail(PSET_BAD_ARGUMENT, "world {:?}: {}: {}",
                 layout.worlds[*fault->world].set.substr(0, PSET_MAX_NAME), fault->key,

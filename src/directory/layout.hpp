@@ -26,6 +26,17 @@ struct FinishedWorld {
   PSET_FIELDS(terms, ranks)
 };
 
+// A world that an earlier run has had: see inheritance.hpp.
+struct InheritedWorld {
+  WorldTerms terms;
+  uint32_t ranks = 0;
+  bool was_started = false;   // by `pset start`, so the layout does not declare it
+  bool has_finished = false;  // it does not run again
+  bool has_flushed = false;   // so a folder without an index is not that of a first run
+  [[nodiscard]] bool valid() const { return ranks <= kMaxProcesses; }
+  PSET_FIELDS(terms, ranks, was_started, has_finished, has_flushed)
+};
+
 // The first process to attach as rank r gets the id r + 1, so these sets stay a few runs long.
 struct Layout {
   std::vector<LayoutSet> sets;
@@ -35,13 +46,16 @@ struct Layout {
   Duration meeting_limit{};
   std::vector<WorldTerms> worlds;  // each names one of the sets
   JobEnd end = JobEnd::kAfterWorlds;
-  std::vector<FinishedWorld> finished;  // only from `pset init --after`
+  std::vector<FinishedWorld> finished;    // from remaining_layout(), or in a log of format 8
+  std::vector<InheritedWorld> inherited;  // from `pset init --after`
+  std::vector<std::string> programs;      // names for --program that only `pset start` uses
 
   // A job that does not has at most one world, whose end is the job's.
   [[nodiscard]] bool declares_worlds() const {
     return !worlds.empty() || !finished.empty() || end == JobEnd::kOnRequest;
   }
-  PSET_FIELDS(sets, spares, startup_limit, meeting_limit, worlds, end, finished)
+  PSET_FIELDS(sets, spares, startup_limit, meeting_limit, worlds, end, finished, inherited,
+              programs)
 };
 
 // Names the first thing wrong with it.

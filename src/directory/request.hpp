@@ -136,7 +136,11 @@ struct Supervision {
   std::vector<RankExit> exits;
   Runs finished;              // the processes of tasks that have exited with 0
   bool only_flushes = false;  // the stake is only a launcher's part in the last flush
-  PSET_FIELDS(stake, died, loss, exits, finished, only_flushes)
+  bool only_serves = false;   // the job has ended, and the node's only ranks are those of services
+  std::vector<std::string> lost_outputs;   // the declared worlds whose output the node has lost
+  std::optional<std::string> folder_mark;  // see folder_votes.hpp
+  PSET_FIELDS(stake, died, loss, exits, finished, only_flushes, only_serves, lost_outputs,
+              folder_mark)
 };
 
 // Stops or resumes evictions for silence.
@@ -327,8 +331,10 @@ struct RanksEnded {
   };
 
   How how = How::kUnfinished;
+  // Entries from before log format 9 lack it, and their worlds outlive no version that has shrunk.
+  uint32_t world_size = 0;
   [[nodiscard]] bool valid() const { return how <= How::kDispensable; }
-  PSET_FIELDS(how)
+  PSET_FIELDS(how, world_size)
 };
 
 // A word to all launchers of a world: see world_state.hpp. It fails with PSET_SUPERSEDED unless

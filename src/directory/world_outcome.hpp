@@ -9,7 +9,9 @@ namespace pset {
 // is no outcome while the world runs, nor while it owes that flush and the job may yet make it.
 [[nodiscard]] inline std::optional<End> outcome_of(const WorldRecord& world, bool is_job_over) {
   if (!world.end || (!is_job_over && !world.flush.is_settled(Occasion::kEnd))) return std::nullopt;
-  return world.end->status == 0 ? world.flush.loss().value_or(*world.end) : *world.end;
+  if (world.end->status != 0) return world.end;
+  if (world.has_lost_output) return End{kResultsLost, "some of its output was lost"};
+  return world.flush.loss().value_or(*world.end);
 }
 
 }  // namespace pset

@@ -20,13 +20,15 @@ struct WorldRecord {
   std::optional<End> end;  // its own; the job's end stops a world without giving it one
   Duration started_at{};   // when it was declared
   Duration ended_at{};
-  uint32_t ranks = 0;  // the size of a declared world's set; 0 until that is made
-  Index changed_at;    // the last entry that changed this record or the world's set
-  Bitmap suspects;     // the nodes from which a Swap has moved it
+  uint32_t ranks = 0;            // the size of a declared world's set; 0 until that is made
+  Index changed_at;              // the last entry that changed this record or the world's set
+  Bitmap suspects;               // the nodes from which a Swap has moved it
+  bool is_inherited = false;     // `pset start` made it in an earlier run, and it was unfinished
+  bool has_lost_output = false;  // in any attempt, so it can't get 0
 
   [[nodiscard]] const std::string& name() const { return terms.set; }
   PSET_FIELDS(terms, state, checkpoint, on_disk, in_memory, input, flush, end, started_at, ended_at,
-              ranks, changed_at, suspects)
+              ranks, changed_at, suspects, is_inherited, has_lost_output)
 };
 
 }  // namespace pset

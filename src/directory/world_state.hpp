@@ -35,15 +35,22 @@ struct WorldState {
   Bitmap in_init;      // the nodes that have said InitAwaited
   Bitmap finished;     // the nodes whose ranks have all exited with 0
   Bitmap dispensable;  // the finished nodes whose loss would cost nothing
-  // The set has newer versions, which differ only in the ranks of dispensable nodes. No commit and
-  // no fence of the world can succeed any more, but its other ranks may finish.
+  // The set has newer versions, which differ only in the ranks of dispensable nodes. No fence of
+  // the world can succeed any more, and so no commit in memory, but its other ranks may finish.
   bool lacks_nodes = false;
   bool has_finished = false;  // its launchers have met again, which they do only to say so
   RestartCause restart_cause = RestartCause::kCommand;  // of the first RestartAsked
   NodeSpeeds speeds;
+  uint32_t root_port = 0;  // as in its Met
+  uint32_t size = 0;       // as in the last RanksEnded
 
   // A launcher is leaving at a signal, and has asked for SIGTERM for all of the world's ranks.
   [[nodiscard]] bool is_winding_down() const;
+  // Launchers agree on a failure at the next version's meeting, which then starts no rank. So if
+  // they have ended the world with a failure, this attempt was no restart.
+  [[nodiscard]] bool may_have_only_met() const {
+    return !has_finished && finished.empty() && restarts > 0;
+  }
   // Another world has met.
   void begin(const SetName& next, uint64_t worlds_before, Duration time);
   void note_progress(Duration time, const ProgressSeen& seen);
@@ -55,7 +62,7 @@ struct WorldState {
   PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
               restart_asked, signal_count, signals, paused, in_place, earlier_signal_count,
               earlier_signals, handed, in_init, finished, dispensable, lacks_nodes, has_finished,
-              restart_cause, speeds)
+              restart_cause, speeds, root_port, size)
 };
 
 // The checkpoint that the change commits, on disk or in memory.

@@ -57,6 +57,15 @@ void WorldTable::declare(Index index, Duration time, const Layout& layout) {
   }
 }
 
+void WorldTable::inherit(const std::vector<InheritedWorld>& worlds) {
+  for (const InheritedWorld& world : worlds) {
+    if (!world.was_started || !numbers_.contains(world.terms.set)) continue;
+    WorldRecord& record = records_.at(world.terms.set);
+    record.is_inherited = true;
+    record.ranks = world.ranks;
+  }
+}
+
 Result<> WorldTable::start(Index index, Duration time, const WorldTerms& terms) {
   if (!is_declared_ || records_.contains(terms.set))
     return fail(PSET_BAD_ARGUMENT, "an entry starts the world {:?}, and may not", terms.set);
@@ -75,9 +84,8 @@ Result<> WorldTable::end(Index index, Duration time, const EndWorld& ended) {
   if (world == nullptr)
     return fail(PSET_BAD_ARGUMENT, "an entry ends the world {:?}, which does not run", name);
   const WorldState& last = world->state;
-  // Launchers agree on a failure at the next version's meeting, which then starts no rank.
-  const bool has_only_met = ended.world.version != Version() && ended.end.status != 0 &&
-                            !last.has_finished && last.finished.empty() && last.restarts > 0;
+  const bool has_only_met =
+      ended.world.version != Version() && ended.end.status != 0 && last.may_have_only_met();
   world->state = {.set = last.set,
                   .restarts = last.restarts - (has_only_met ? 1 : 0),
                   .began_at = last.began_at,
@@ -93,6 +101,13 @@ Result<> WorldTable::end(Index index, Duration time, const EndWorld& ended) {
   if (!world->terms.service) --awaited_;
   if (end.status != 0 && first_failed_.empty()) first_failed_ = name;
   return {};
+}
+
+void WorldTable::note_lost_output(Index index, const std::string& name) {
+  WorldRecord* world = is_declared_ ? edit(index, name) : nullptr;
+  if (world == nullptr) return;
+  world->has_lost_output = true;
+  if (const std::optional<End> outcome = outcome_of(*world, false)) world->end = outcome;
 }
 
 WorldRecord* WorldTable::edit(Index index, const std::string& name) {

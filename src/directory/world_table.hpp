@@ -30,8 +30,12 @@ class WorldTable {
 
   // The layout must have passed check_layout().
   void declare(Index index, Duration time, const Layout& layout);
+  // After declare(), with the layout's own list.
+  void inherit(const std::vector<InheritedWorld>& worlds);
   [[nodiscard]] Result<> start(Index index, Duration time, const WorldTerms& terms);
   [[nodiscard]] Result<> end(Index index, Duration time, const EndWorld& ended);
+  // It may come after the world's end, which then loses its status 0.
+  void note_lost_output(Index index, const std::string& name);
   // The record that meant_by() gives, for the entry to change. Null for a name that a job with
   // declared worlds does not have.
   [[nodiscard]] WorldRecord* edit(Index index, const std::string& name);

@@ -29,8 +29,9 @@ struct WorldTerms {
   bool ends_job = false;         // if the world fails: on_error = "end-job"
   WorldLimits limits;
   std::string group;  // the world or [[world]] that it is a copy of, or is like; otherwise empty
+  std::string model;  // if it is like another: the world whose programs it has
   bool operator==(const WorldTerms&) const = default;
-  PSET_FIELDS(set, program, copy, parameter, service, ends_job, limits, group)
+  PSET_FIELDS(set, program, copy, parameter, service, ends_job, limits, group, model)
 };
 
 // When a job that declares worlds ends.

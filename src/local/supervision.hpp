@@ -56,13 +56,16 @@ struct Report {
   std::optional<End> loss;
   std::optional<RankExit> exit;  // to be logged
   std::vector<Rank> ranks;
-  std::string memo;                 // the last that a Notice had
-  Runs finished;                    // as in Supervision; logged with the next stake or exit
-  std::string fenced_set;           // the set of a launcher that has a --fence-command
-  std::vector<std::string> worlds;  // to tell of, even if they have ended or left this node
-  bool only_flushes = false;        // as in Supervision
+  std::string memo;                        // the last that a Notice had
+  Runs finished;                           // as in Supervision; logged with the next stake or exit
+  std::string fenced_set;                  // the set of a launcher that has a --fence-command
+  std::vector<std::string> worlds;         // to tell of, even if they have ended or left this node
+  bool only_flushes = false;               // as in Supervision
+  bool only_serves = false;                // as in Supervision
+  std::vector<std::string> lost_outputs;   // as in Supervision
+  std::optional<std::string> folder_mark;  // as in Supervision
   PSET_FIELDS(number, job, stake, loss, exit, ranks, memo, finished, fenced_set, worlds,
-              only_flushes)
+              only_flushes, only_serves, lost_outputs, folder_mark)
 };
 
 // The unfenced nodes, for the one launcher that is to run its --fence-command. Empty for all
@@ -100,13 +103,14 @@ struct Notice {
   // The declared worlds that have a slot on this node, and those that the Report names. They are in
   // byte order.
   std::vector<WorldNews> worlds;
+  bool stops_services = false;  // the job has ended, and no other world has ranks left
 
   // Null unless it is among `worlds`.
   [[nodiscard]] const WorldNews* find(std::string_view name) const;
   // Serves both kinds of job. The state of a declared world that is not among `worlds` is empty.
   [[nodiscard]] const WorldState& state_of(std::string_view name) const;
   PSET_FIELDS(number, logged, job, in_touch, ended, concluded, ranks, clock_offset, held, world,
-              memo, unreported, fence, worlds)
+              memo, unreported, fence, worlds, stops_services)
 };
 
 // One end of the socket. It never blocks, and a slow reader misses only outdated messages.
