@@ -47,6 +47,7 @@ void apply_commit(WorldTable& worlds, Index index, Duration time, const Change& 
   WorldRecord* world = worlds.edit(index, kept->set.name);
   if (world == nullptr) return;
   if (kept->set == world->state.set) world->state.note_progress(time, {});
+  world->state.signs.note_commit();
   world->checkpoint = {kept->value, time, index};
   if (change.kept) world->on_disk = world->checkpoint;
 }

@@ -97,16 +97,15 @@ struct Renew {
 struct End {
   int32_t status = 0;
   std::string reason;
-  // By pset_end, whose callers go on to write their results. An operator's end with a status other
-  // than 0 also cuts the wait for those short.
-  bool by_program = false;
-  // An end by exits was judged at this epoch. It fails with PSET_CONFLICT at any other, and never
-  // cuts a provisional end short.
+  bool by_program = false;  // by pset_end, whose callers go on to write their results
+  // An end by exits was judged at this epoch. It fails with PSET_CONFLICT at any other.
   std::optional<Epoch> only_at;
-  // The job gets this end only once it has no process left. All launchers of one world among many
-  // may be signalled while the others run on, so none of them can tell that the job's time is up.
+  // The coordinator has given this end to a job that has no process left: see plan_requeue().
   bool when_deserted = false;
-  PSET_FIELDS(status, reason, by_program, only_at, when_deserted)
+  // An operator's order to a job that is already ending: its status is to wait for nothing more,
+  // not even for the last flush.
+  bool cuts_short = false;
+  PSET_FIELDS(status, reason, by_program, only_at, when_deserted, cuts_short)
 };
 
 // What would be lost with a supervisor (see job_status.hpp), in rising order.
@@ -337,12 +336,29 @@ struct RanksEnded {
   PSET_FIELDS(how, world_size)
 };
 
+// A launcher has seen a sign of its attempt's end: see end_signs.hpp. It may come late, or twice.
+struct EndSign {
+  enum class Kind : uint8_t {
+    kWarned,        // the launcher has had a scheduler's warning
+    kRequeueAsked,  // a rank has answered a signal or a warning with 75
+    kSealAwaited,   // the node would end the attempt, but for a seal that is not yet committed
+    kSealGivenUp,   // the node's ranks have not joined that seal, and write no files for it
+    kGraceOver      // on a node that stays in the job, and wound down for one that leaves
+  };
+
+  Kind kind = Kind::kWarned;
+  int32_t signal = 0;  // with kWarned
+  auto operator<=>(const EndSign&) const = default;
+  [[nodiscard]] bool valid() const { return kind <= Kind::kGraceOver; }
+  PSET_FIELDS(kind, signal)
+};
+
 // A word to all launchers of a world: see world_state.hpp. It fails with PSET_SUPERSEDED unless
 // that world is running.
 struct WorldNote {
   SetName world;
   std::variant<ProgressSeen, HangSeen, HangInspected, RestartAsked, SignalAsked, InitAwaited,
-               RanksEnded, SpeedNote>
+               RanksEnded, SpeedNote, EndSign>
       what;
   NodeId node;  // the coordinator fills this in
   [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }

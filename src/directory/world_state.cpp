@@ -46,7 +46,8 @@ void WorldState::begin(const SetName& next, uint64_t worlds_before, Duration tim
            .current = true,
            .earlier_signal_count = signal_count,
            .earlier_signals = std::move(signals),
-           .handed = std::move(handed)};
+           .handed = std::move(handed),
+           .signs = signs.passed_on(time)};
 }
 
 void WorldState::note_progress(Duration time, const ProgressSeen& seen) {
@@ -75,6 +76,14 @@ void WorldState::apply(Duration time, const WorldNote& note) {
                         [&](const SignalAsked& asked) {
                           add_signal(signals, asked);
                           ++signal_count;
+                          if (asked.signal == SIGTERM) return;
+                          add_signal(signs.unanswered.asked, asked);
+                          signs.unanswered.time = time;
+                          signs.was_warned = true;
+                        },
+                        [&](const EndSign& sign) {
+                          note.world == set ? signs.apply(time, sign)
+                                            : signs.apply_late(time, sign);
                         }},
              note.what);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "directory/change.hpp"
+#include "directory/end_signs.hpp"
 
 namespace pset {
 
@@ -43,6 +44,7 @@ struct WorldState {
   NodeSpeeds speeds;
   uint32_t root_port = 0;  // as in its Met
   uint32_t size = 0;       // as in the last RanksEnded
+  EndSigns signs;
 
   // A launcher is leaving at a signal, and has asked for SIGTERM for all of the world's ranks.
   [[nodiscard]] bool is_winding_down() const;
@@ -62,7 +64,7 @@ struct WorldState {
   PSET_FIELDS(set, restarts, began_at, current, reports, reported_at, quiet, hung, inspected,
               restart_asked, signal_count, signals, paused, in_place, earlier_signal_count,
               earlier_signals, handed, in_init, finished, dispensable, lacks_nodes, has_finished,
-              restart_cause, speeds, root_port, size)
+              restart_cause, speeds, root_port, size, signs)
 };
 
 // The checkpoint that the change commits, on disk or in memory.
