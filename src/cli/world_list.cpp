@@ -21,8 +21,7 @@ const char* to_text(WorldPhase phase) { return kPhases.at(static_cast<size_t>(ph
 
 WorldPhase phase_of(const WorldRecord& world, bool job_has_ended, bool is_short) {
   using enum WorldPhase;
-  if (world.end && !world.flush.is_settled(Occasion::kEnd))
-    return job_has_ended ? kStopped : kFlushing;
+  if (world.end && world.flush.owes()) return job_has_ended ? kStopped : kFlushing;
   if (world.end) return world.end->status == 0 ? kFinished : kFailed;
   if (job_has_ended) return kStopped;
   if (is_short && !world.state.lacks_nodes) return kShort;

@@ -121,6 +121,7 @@ void Daemon::step(Time now) {
   const bool in_touch = runner_->node().in_touch(now);
   if (in_touch) in_touch_at_ = now;
   waiting_.step(now, in_touch);
+  if (exit_by_ == kNever) flushes_.step(now, runner_->node(), runner_->operations());
   admin_.tick(now);
   metrics_.tick(now);
 }
@@ -160,8 +161,8 @@ void Daemon::finish() {
 }
 
 Time Daemon::deadline() const {
-  return std::min(
-      {runner_->deadline(), admin_.deadline(), metrics_.deadline(), waiting_.deadline(), exit_by_});
+  return std::min({runner_->deadline(), admin_.deadline(), metrics_.deadline(), waiting_.deadline(),
+                   exit_by_ == kNever ? flushes_.deadline() : exit_by_});
 }
 
 void Daemon::wake_by(Time deadline) {
@@ -175,6 +176,8 @@ void Daemon::wake_by(Time deadline) {
 
 void Daemon::serve_admin(ExchangeId id, std::string_view bytes) {
   if (bytes == kNoteBanner) return admin_.reply(id, std::string(kNoteBanner) + note_);
+  if (bytes.starts_with(flush_news::kBanner))
+    return flushes_.serve(current_time(), id, bytes.substr(flush_news::kBanner.size()));
   if (!bytes.starts_with(admin::kBanner)) {
     const admin::Failure refusal{
         PSET_CONFLICT,

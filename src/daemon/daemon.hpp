@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/exchange_server.hpp"
+#include "daemon/flush_server.hpp"
 #include "daemon/node_runner.hpp"
 #include "daemon/poll_limit.hpp"
 #include "daemon/waiting.hpp"
@@ -54,6 +55,7 @@ class Daemon {
   std::vector<Handle> signals_;
   ExchangeServer admin_;
   ExchangeServer metrics_;
+  FlushServer flushes_{admin_};
   std::unique_ptr<NodeRunner> runner_;
   WaitNotice waiting_{logger_, [this] { return status({}); }};
 

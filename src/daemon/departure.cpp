@@ -6,15 +6,6 @@
 #include "node/parting.hpp"
 
 namespace pset {
-namespace {
-
-bool awaits_a_flush(const Directory& directory) {
-  return std::ranges::any_of(directory.worlds(), [](const auto& world) {
-    return !world.second.flush.is_settled(Occasion::kLastCopy);
-  });
-}
-
-}  // namespace
 
 Departure::Ranks Departure::find_ranks(const Node& node) {
   const Directory& directory = node.directory();
@@ -51,7 +42,7 @@ bool Departure::is_needed(Time now, const Node& node, Duties duties) {
   if (node.directory().job_status().is_pending() && now < hopes_until_) return true;
   // A last flush goes through the log. Once its launcher has gone, the relays' time ends this.
   if (now < relays_until_ && now < hopes_until_ && !node.directory().concluded() &&
-      awaits_a_flush(node.directory())) {
+      node.directory().owes_flush()) {
     return true;
   }
   // No world can follow the job's end, so from then on ranks need no majority.

@@ -60,7 +60,8 @@ void add_worlds(admin::Status& status, const Directory& directory, const admin::
   const WorldRecord* named = directory.world(asked.world);
   for (const auto& [name, record] : directory.worlds()) {
     if (asked.worlds || &record == named) status.worlds.push_back(copy_of(record, asked));
-    if (record.end && !record.flush.is_settled(Occasion::kEnd)) status.owed_flushes.push_back(name);
+    if ((record.end || directory.ended()) && record.flush.owes())
+      status.owed_flushes.push_back(name);
   }
   WorldRecord one = copy_of(named != nullptr ? *named : directory.only_world(), asked);
   status.input = one.input;

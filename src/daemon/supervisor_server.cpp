@@ -41,13 +41,6 @@ std::vector<supervision::WorldNews> news_of_worlds(const Node& node, const Repor
   return news;
 }
 
-// An ended world has no members, but any launcher may hold its last checkpoint.
-bool owes_last_flush(const Directory& directory) {
-  return std::ranges::any_of(directory.worlds(), [](const auto& world) {
-    return world.second.end && !world.second.flush.is_settled(Occasion::kEnd);
-  });
-}
-
 }  // namespace
 
 void SupervisorServer::listen(Descriptor listener) {
@@ -174,10 +167,11 @@ Supervision SupervisorServer::sum_up(Time now, NodeId self) const {
     if (!connection.report) continue;
     const Report& report = *connection.report;
     Stake stake = report.stake;
-    // A launcher that was replaced while it was frozen would hold up the status for ever.
+    // A launcher that was replaced while it was frozen would hold up the status for ever. But
+    // one without members may hold the last checkpoint.
     if (stake == Stake::kMembers) {
       const bool is_idle =
-          directory.ended() && !has_members_on(directory, self) && !owes_last_flush(directory);
+          directory.ended() && !has_members_on(directory, self) && !directory.owes_flush();
       stake = is_idle ? Stake::kNone : Stake::kRanks;
     }
     if (stake != Stake::kNone) {

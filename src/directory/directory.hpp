@@ -101,6 +101,8 @@ class Directory {
   [[nodiscard]] bool has_only_worlds() const {
     return declares_worlds() && layout_.sets.empty() && view_.totals().sets == worlds_.unended();
   }
+  // Whether any world has a debt to the disk: see FlushState::owes().
+  [[nodiscard]] bool owes_flush() const;
   [[nodiscard]] const WorldTable& world_table() const { return worlds_; }
   // The world of a job that declares none. In any other job it is an empty record.
   [[nodiscard]] const WorldRecord& only_world() const { return worlds_.only(); }

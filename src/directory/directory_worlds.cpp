@@ -77,6 +77,10 @@ std::vector<const WorldRecord*> Directory::worlds_on(NodeId node) const {
   return found;
 }
 
+bool Directory::owes_flush() const {
+  return std::ranges::any_of(worlds(), [](const auto& world) { return world.second.flush.owes(); });
+}
+
 void Directory::upgrade() {
   WorldRecord old{.state = std::exchange(world_, {}),
                   .checkpoint = std::exchange(checkpoint_, {}),
@@ -85,6 +89,7 @@ void Directory::upgrade() {
                   .input = std::exchange(input_, {}),
                   .flush = std::exchange(flush_, {})};
   if (!old.state.set.name.empty() || old.in_memory || old.input) worlds_.adopt(std::move(old));
+  for (const auto& [name, world] : worlds()) worlds_.edit(world.changed_at, name)->flush.upgrade();
 }
 
 std::map<std::string, SetPointer> Directory::world_sets_in(const Change& change) const {

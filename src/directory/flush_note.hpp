@@ -1,6 +1,7 @@
 // What launchers and operators tell the log about checkpoints on disk: see flush_state.hpp.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <variant>
@@ -26,6 +27,10 @@ struct Flushed {
   uint32_t ranks = 0;
   std::string manifest;  // its checksum
   bool operator==(const Flushed&) const = default;
+  // Whether `pset pack` made it. Its folder's name then has version 0, which no world has.
+  [[nodiscard]] bool is_packed() const {
+    return folder.compare(std::min(folder.find('.'), folder.size()), 3, ".0.") == 0;
+  }
   PSET_FIELDS(folder, number, ranks, manifest)
 };
 
@@ -48,11 +53,11 @@ struct FlushTerms {
   PSET_FIELDS(keep, width, max_rejections)
 };
 
-// Why a flush began. A checkpoint whose flush has failed gets one more try on a later occasion.
+// Why a flush began.
 enum class Occasion : uint8_t {
   kRoutine,
-  kLastCopy,  // its copies in memory are about to go
-  kEnd        // of the job
+  kUrgent,  // the copies in memory are in danger
+  kOnlyTry  // up to log format 8, the flush at an end, whose failure gave the commit up
 };
 
 struct FlushBegun {
@@ -67,7 +72,7 @@ struct ShareClaimed {
   PSET_FIELDS(ranks)
 };
 
-// The node is still at work on its claim.
+// Up to log format 8, a node said so while it was at work on its claim.
 struct ShareRenewed {
   uint64_t claim = 0;
   PSET_FIELDS(claim)
@@ -82,14 +87,19 @@ struct ShareWritten {
 // Another node may claim those ranks.
 struct ShareGivenUp {
   uint64_t claim = 0;
-  std::string why;  // empty if the sender has only found that the claim is no longer renewed
-  PSET_FIELDS(claim, why)
+  std::string why;          // empty if the sender has only found that the claim's launcher is lost
+  bool is_lasting = false;  // the folder has hung for all of --flush-limit, or is a later job's
+  PSET_FIELDS(claim, why, is_lasting)
 };
 
 struct FlushFailed {
   std::string why;
-  PSET_FIELDS(why)
+  bool is_lasting = false;  // as in ShareGivenUp, or no live node has some rank's files
+  PSET_FIELDS(why, is_lasting)
 };
+
+// Nobody need wait any longer for what the last flush has failed to write.
+struct FlushGivenUp {};
 
 // The flush's index is on disk.
 struct FlushCommitted {
@@ -127,14 +137,17 @@ struct Rejection {
   bool starts_over = false;     // if none is left
   bool by_program = false;
   std::string reason;
-  PSET_FIELDS(world, from, starts_over, by_program, reason)
+  // From log format 9 on, the coordinator sets this. The rejection then covers the whole list, and
+  // reaches the disk by a flush of its own.
+  bool is_flushed = false;
+  PSET_FIELDS(world, from, starts_over, by_program, reason, is_flushed)
 };
 
 struct FlushNote {
   // FlushState::serial, as the sender knows it. So a late note does nothing to a later flush.
   uint64_t serial = 0;
   std::variant<FlushBegun, ShareClaimed, ShareRenewed, ShareWritten, ShareGivenUp, FlushFailed,
-               FlushCommitted, ResumeChosen, ResumeRead, Resumed, Rejection>
+               FlushCommitted, ResumeChosen, ResumeRead, Resumed, Rejection, FlushGivenUp>
       what;
   NodeId node;        // the coordinator fills this in
   std::string world;  // its name; a job that declares no worlds needs none

@@ -18,6 +18,12 @@ bool is_suspect(const FlushState& state, const Flushed& one) {
   return state.trial && state.trial->suspect.folder == one.folder;
 }
 
+std::optional<int64_t> resumes_from(const FlushState& state) {
+  const auto found =
+      std::ranges::find_if(state.list, [&](const Flushed& one) { return !is_suspect(state, one); });
+  return found == state.list.end() ? std::nullopt : std::optional(found->number);
+}
+
 // Says whether a note fits the state. The note's serial is the state's.
 struct Checker {
   const FlushState& state;
@@ -32,8 +38,8 @@ struct Checker {
   }
 
   Result<> operator()(const FlushBegun& begun) const {
-    return require(state.unflushed && !state.open &&
-                       (!state.is_resuming() || begun.occasion == Occasion::kEnd),
+    return require((state.unflushed || state.must_flush_rejection()) && !state.open &&
+                       (!state.is_resuming() || begun.occasion == Occasion::kOnlyTry),
                    "there is nothing to flush now");
   }
 
@@ -41,10 +47,12 @@ struct Checker {
     if (!state.open) return require(false, "no flush is open");
     const OpenFlush& open = *state.open;
     const uint32_t limit = open.commit.ranks + (open.is_written() ? 1 : 0);
-    const auto exists = [&](uint32_t rank) { return rank < limit; };
+    const auto exists = [&](const Run& run) {
+      return std::max(run.first, run.at(run.count - 1)) < limit;
+    };
     return require(!claimed.ranks.empty() && !open.claim_of(node) &&
-                       std::ranges::all_of(expand(claimed.ranks), exists) &&
-                       !open.taken().contains_any(claimed.ranks),
+                       std::ranges::all_of(claimed.ranks, exists) &&
+                       !open.taken.contains_any(claimed.ranks),
                    "those ranks are taken");
   }
 
@@ -63,6 +71,10 @@ struct Checker {
 
   Result<> operator()(const FlushFailed& /*failed*/) const {
     return require(state.open && state.open->claims.empty(), "a node is at work on the flush");
+  }
+
+  Result<> operator()(const FlushGivenUp& /*given*/) const {
+    return require(state.owes() && !state.open, "there is nothing to give up now");
   }
 
   Result<> operator()(const FlushCommitted& /*committed*/) const {
@@ -120,6 +132,14 @@ struct Applier {
     return std::ranges::find(open().claims, number, &ShareClaim::number);
   }
 
+  void claim_commit() const { (*this)(ShareClaimed{{{open().commit.ranks, 1}}}); }
+
+  void set_list(std::vector<Flushed> list) const {
+    state.list = std::move(list);
+    const auto is_listed = [&](const Flushed& one) { return is_suspect(state, one); };
+    if (std::ranges::none_of(state.list, is_listed)) state.trial.reset();
+  }
+
   void skip_suspect() const {
     const Flushed* candidate = resume().candidate();
     if (candidate && is_suspect(state, *candidate)) ++resume().position;
@@ -130,44 +150,56 @@ struct Applier {
     const IndexName name{state.run, world, ++state.serial};
     state.open = {commit, begun.occasion, name,
                   fmt::format("{}-{}-{}", to_string(name), commit.id.number, begun.word)};
+    state.given_up_by.reset();
     if (state.is_resuming()) state.resume.reset();
+    if (!state.must_flush_rejection()) return;
+    open().commit.ranks = 0;
+    claim_commit();
   }
 
   void operator()(const ShareClaimed& claimed) const {
     open().claims.push_back({++open().claims_made, node, claimed.ranks});
+    open().taken.add(claimed.ranks);
   }
 
-  void operator()(const ShareRenewed& renewed) const { ++claim(renewed.claim)->renewals; }
+  void operator()(const ShareRenewed& /*renewed*/) const {}
 
   // The last writer commits, unless it fails or is lost.
   void operator()(const ShareWritten& written) const {
     open().claims.erase(claim(written.claim));
     open().written.add(written.file.ranks);
     open().files.push_back(written.file);
-    if (open().is_written()) (*this)(ShareClaimed{{{open().commit.ranks, 1}}});
+    if (open().is_written()) claim_commit();
   }
 
   void operator()(const ShareGivenUp& given) const {
     const Runs ranks = claim(given.claim)->ranks;
     open().claims.erase(claim(given.claim));
+    open().taken.remove(ranks);
     if (given.why.empty()) return;
-    if (open().failed.contains_any(ranks)) return (*this)(FlushFailed{given.why});
+    if (open().failed.contains_any(ranks)) return (*this)(FlushFailed{given.why, given.is_lasting});
     open().failed.add(ranks);
     open().why = given.why;
+    open().is_lasting = given.is_lasting;
   }
 
   void operator()(const FlushFailed& failed) const {
-    state.failure = {state.serial, open().commit.id,   open().occasion, failed.why,
-                     node,         open().is_written()};
+    state.failure = {state.serial, open().commit.id,    open().occasion,  failed.why,
+                     node,         open().is_written(), failed.is_lasting};
     state.open.reset();
   }
 
+  void operator()(const FlushGivenUp& /*given*/) const { state.given_up_by = node; }
+
   void operator()(const FlushCommitted& committed) const {
-    state.list = state.list_after_flush(committed.manifest);
-    state.flushed = open().commit.id;
-    if (state.unflushed && state.unflushed->id == state.flushed) state.unflushed.reset();
-    const auto is_listed = [&](const Flushed& one) { return is_suspect(state, one); };
-    if (std::ranges::none_of(state.list, is_listed)) state.trial.reset();
+    set_list(state.list_after_flush(committed.manifest));
+    if (open().is_of_rejection()) {
+      state.is_rejecting = false;
+      if (!state.unflushed) state.current = resumes_from(state);
+    } else {
+      state.flushed = open().commit.id;
+      if (state.unflushed && state.unflushed->id == state.flushed) state.unflushed.reset();
+    }
     state.failure.reset();
     state.open.reset();
   }
@@ -201,11 +233,10 @@ struct Applier {
   void operator()(const Resumed& /*resumed*/) const {
     const Flushed* candidate = resume().candidate();
     state.current = candidate ? std::optional(candidate->number) : std::nullopt;
-    state.list = state.list_after_resume();
-    const auto is_listed = [&](const Flushed& one) { return is_suspect(state, one); };
-    if (std::ranges::none_of(state.list, is_listed)) state.trial.reset();
+    set_list(state.list_after_resume());
     state.run = resume().name.run;
     state.unflushed.reset();
+    state.given_up_by.reset();
     state.is_rejecting = false;
     resume().is_done = true;
   }
@@ -216,21 +247,19 @@ struct Applier {
     state.highest_rejected = std::max({state.highest_rejected, state.current, rejection.from});
     if (state.is_rejecting && state.rejection)
       rejection.from = std::min(rejection.from, state.rejection->from);
-    state.is_rejecting = state.is_rejecting || state.current >= rejection.from;
+    const auto goes = [&](const Flushed& one) { return one.number >= rejection.from; };
+    state.is_rejecting = state.is_rejecting || state.current >= rejection.from ||
+                         (rejection.is_flushed && std::ranges::any_of(state.list, goes));
+    if (state.is_rejecting) state.given_up_by.reset();
     if (state.unflushed && state.unflushed->id.number >= rejection.from) state.unflushed.reset();
-    if (state.open && state.open->commit.id.number >= rejection.from) state.open.reset();
+    if (state.open && (open().commit.id.number >= rejection.from || open().is_of_rejection()))
+      state.open.reset();
     if (state.is_resuming()) state.resume.reset();
     state.rejection = std::move(rejection);
   }
 };
 
 }  // namespace
-
-RankRanges OpenFlush::taken() const {
-  RankRanges ranks = written;
-  for (const ShareClaim& claim : claims) ranks.add(claim.ranks);
-  return ranks;
-}
 
 const ShareClaim* OpenFlush::claim_of(NodeId node) const {
   const auto found = std::ranges::find(claims, node, &ShareClaim::node);
@@ -250,29 +279,74 @@ void FlushState::apply(const FlushNote& note, Version world) {
 void FlushState::note_commit(const KeptCommit& commit) {
   if (!terms) return;
   unflushed = commit;
+  given_up_by.reset();
   current = commit.id.number;
   if (current > highest_rejected) rejections = 0;
   if (trial && current > trial->suspect.number) trial->is_passed = true;
 }
 
-bool FlushState::is_settled(Occasion occasion) const {
-  return !open &&
-         (!unflushed || (failure && failure->id == unflushed->id && failure->occasion >= occasion));
+void FlushState::upgrade() {
+  if (!open) return;
+  open->taken = open->written;
+  for (const ShareClaim& claim : open->claims) open->taken.add(claim.ranks);
+}
+
+FlushState FlushState::excerpt_for(NodeId node) const {
+  FlushState excerpt{
+      terms,   run,    serial,    list,         current,    unflushed,        flushed, std::nullopt,
+      failure, resume, rejection, is_rejecting, rejections, highest_rejected, trial,   given_up_by};
+  if (!open) return excerpt;
+  const ShareClaim* own = open->claim_of(node);
+  excerpt.open = {open->commit,
+                  open->occasion,
+                  open->name,
+                  open->folder,
+                  {writers().begin(), writers().end()},
+                  open->claims_made,
+                  open->written,
+                  open->failed,
+                  open->why,
+                  own && open->is_written() ? open->files : std::vector<TarFile>(),
+                  open->taken,
+                  open->is_lasting};
+  if (own && !excerpt.open->claim_of(node)) excerpt.open->claims.push_back(*own);
+  return excerpt;
+}
+
+std::span<const ShareClaim> FlushState::writers() const {
+  if (!open) return {};
+  return std::span(open->claims)
+      .first(std::min<size_t>(open->claims.size(), terms.value_or(FlushTerms()).width));
+}
+
+bool FlushState::owes() const {
+  const bool has_had_only_try = unflushed && failure && failure->id == unflushed->id &&
+                                failure->occasion == Occasion::kOnlyTry;
+  return open || (!given_up_by && (must_flush_rejection() || (unflushed && !has_had_only_try)));
+}
+
+std::optional<int64_t> FlushState::rejected_before(Version world) const {
+  if (!rejection || rejection->world >= world) return std::nullopt;
+  const Version last = std::max(flushed, unflushed.value_or(KeptCommit()).id).version;
+  return last > rejection->world ? std::nullopt : rejection->from;
 }
 
 bool FlushState::has_rejected_too_often() const {
   return terms && rejections >= terms->max_rejections;
 }
 
-bool FlushState::can_go_back() const {
-  return !trial &&
-         std::ranges::any_of(list, [&](const Flushed& one) { return one.number < current; });
-}
+bool FlushState::can_go_back() const { return !trial && current && has_one_before(*current, list); }
 
 // The list must depend only on what can't change while the flush is open, since the index and the
 // log must agree. So a suspect goes with the flush of a commit that is beyond it.
 std::vector<Flushed> FlushState::list_after_flush(const std::string& manifest) const {
   PSET_ASSERT(open.has_value());
+  if (open->is_of_rejection()) {
+    std::vector<Flushed> next = list;
+    std::erase_if(next,
+                  [&](const Flushed& one) { return rejection && one.number >= rejection->from; });
+    return next;
+  }
   const int64_t number = open->commit.id.number;
   std::vector<Flushed> next{{open->folder, number, open->commit.ranks, manifest}};
   uint32_t room = terms.value_or(FlushTerms()).keep - 1;
@@ -314,6 +388,12 @@ std::optional<End> FlushState::loss() const {
   if (failure) reason += ": " + failure->why;
   reason.resize(std::min(reason.size(), kMaxReasonBytes));
   return End{kResultsLost, reason};
+}
+
+bool has_one_before(int64_t number, const std::vector<Flushed>& list) {
+  const auto found = std::ranges::find_if(
+      list, [&](const Flushed& one) { return one.number < number || one.is_packed(); });
+  return found != list.end() && found->number < number;
 }
 
 std::string to_string(const IndexName& name) {

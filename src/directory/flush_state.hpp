@@ -1,5 +1,7 @@
 // What the log says of a world's checkpoints on disk. Launchers follow it, and have no leader.
 //
+// - A commit or a rejection that is not on disk is a debt. It stands, however many flushes fail,
+//   until one succeeds or a launcher logs that it is given up.
 // - One flush is open at a time. Nodes claim ranks whose files they hold, and write them. Once all
 //   are written, one node claims the commit, which is a new index.
 // - A world without a checkpoint in memory resumes: all of its nodes read one from the disk, and
@@ -24,12 +26,11 @@ struct ShareClaim {
   uint64_t number = 0;
   NodeId node;
   Runs ranks;
-  uint64_t renewals = 0;
-  PSET_FIELDS(number, node, ranks, renewals)
+  PSET_FIELDS(number, node, ranks)
 };
 
 struct OpenFlush {
-  KeptCommit commit;
+  KeptCommit commit;  // with no ranks if the flush only writes a rejection
   Occasion occasion = Occasion::kRoutine;
   IndexName name;
   std::string folder;
@@ -39,13 +40,15 @@ struct OpenFlush {
   RankRanges failed;  // on one node; a second failure fails the flush
   std::string why;    // of the last of those failures
   std::vector<TarFile> files;
+  RankRanges taken;         // written or claimed
+  bool is_lasting = false;  // the failure that `why` describes
 
+  [[nodiscard]] bool is_of_rejection() const { return commit.ranks == 0; }
   [[nodiscard]] bool is_written() const { return written.first_gap() >= commit.ranks; }
-  // The ranks that are written or claimed.
-  [[nodiscard]] RankRanges taken() const;
   // Null if the node has none.
   [[nodiscard]] const ShareClaim* claim_of(NodeId node) const;
-  PSET_FIELDS(commit, occasion, name, folder, claims, claims_made, written, failed, why, files)
+  PSET_FIELDS(commit, occasion, name, folder, claims, claims_made, written, failed, why, files,
+              taken, is_lasting)
 };
 
 struct FailedFlush {
@@ -55,7 +58,8 @@ struct FailedFlush {
   std::string why;
   NodeId node;                 // that has said so
   bool may_be_listed = false;  // by an index that was written late, so its files must stay
-  PSET_FIELDS(serial, id, occasion, why, node, may_be_listed)
+  bool is_lasting = false;     // so another try would not help
+  PSET_FIELDS(serial, id, occasion, why, node, may_be_listed, is_lasting)
 };
 
 struct Resume {
@@ -97,6 +101,7 @@ struct FlushState {
   uint32_t rejections = 0;             // by the program, since the world last got beyond them
   std::optional<int64_t> highest_rejected;
   std::optional<CheckpointTrial> trial;
+  std::optional<NodeId> given_up_by;  // if the debt is given up, until the next flush or debt
 
   // Why the log must not take the note. Whether a world that it names runs is the caller's to ask.
   [[nodiscard]] Result<> check(const FlushNote& note) const;
@@ -104,8 +109,23 @@ struct FlushState {
   void apply(const FlushNote& note, Version world);
   void note_commit(const KeptCommit& commit);
 
-  // Whether the last commit needs no further try at a flush on that occasion.
-  [[nodiscard]] bool is_settled(Occasion occasion) const;
+  // Call it after decoding a snapshot, which may lack OpenFlush::taken.
+  void upgrade();
+
+  // What that node needs to know. Of an open flush's thousands of claims it has only those that may
+  // write, and the node's own. It has the tar files only if the node is to commit them.
+  [[nodiscard]] FlushState excerpt_for(NodeId node) const;
+  // The claims that may write.
+  [[nodiscard]] std::span<const ShareClaim> writers() const;
+
+  // Whether there is a debt. No holder of a copy leaves, and no status is final, while there is.
+  [[nodiscard]] bool owes() const;
+  // Whether the next flush writes a rejection. That comes before any commit.
+  [[nodiscard]] bool must_flush_rejection() const {
+    return is_rejecting && rejection && rejection->is_flushed;
+  }
+  // The first number that was given up, if that attempt follows a rejection with no commit between.
+  [[nodiscard]] std::optional<int64_t> rejected_before(Version world) const;
   [[nodiscard]] bool is_resuming() const { return resume && !resume->is_done; }
   [[nodiscard]] bool has_rejected_too_often() const;
   // Whether a world that keeps crashing has an earlier checkpoint to try.
@@ -120,8 +140,12 @@ struct FlushState {
   [[nodiscard]] std::optional<End> loss() const;
 
   PSET_FIELDS(terms, run, serial, list, current, unflushed, flushed, open, failure, resume,
-              rejection, is_rejecting, rejections, highest_rejected, trial)
+              rejection, is_rejecting, rejections, highest_rejected, trial, given_up_by)
 };
+
+// Whether the list has a checkpoint with a lower number that a world may go back to by itself. What
+// lies beyond a packed checkpoint is of the run that the pack has replaced.
+[[nodiscard]] bool has_one_before(int64_t number, const std::vector<Flushed>& list);
 
 // "8.3.41".
 [[nodiscard]] std::string to_string(const IndexName& name);

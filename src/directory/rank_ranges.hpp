@@ -16,7 +16,12 @@ class RankRanges {
   }
 
   [[nodiscard]] bool contains_any(const Runs& ranks) const {
-    return std::ranges::any_of(expand(ranks), [&](uint32_t rank) { return contains(rank); });
+    bool is_found = false;
+    for_each_range(ranks, [&](uint32_t first, uint32_t end) {
+      const auto next = ends_.lower_bound(end);
+      is_found = is_found || (next != ends_.begin() && first < std::prev(next)->second);
+    });
+    return is_found;
   }
 
   // The lowest rank that it lacks.
@@ -29,16 +34,35 @@ class RankRanges {
   }
 
   void add(const Runs& ranks) {
-    for_each_number(ranks, [&](uint32_t rank) {
-      if (contains(rank)) return;
-      const auto above = ends_.extract(rank + 1);
-      const uint32_t first =
-          rank > 0 && contains(rank - 1) ? std::prev(ends_.upper_bound(rank))->first : rank;
-      ends_[first] = above ? above.mapped() : rank + 1;
+    for_each_range(ranks, [&](uint32_t first, uint32_t end) {
+      cut(first, end);
+      if (const auto above = ends_.extract(end)) end = above.mapped();
+      if (first > 0 && contains(first - 1)) first = std::prev(ends_.lower_bound(first))->first;
+      ends_[first] = end;
     });
   }
 
+  void remove(const Runs& ranks) {
+    for_each_range(ranks, [&](uint32_t first, uint32_t end) { cut(first, end); });
+  }
+
  private:
+  // Calls `visit(first, end)` once for a run of neighbours, and else for each of its ranks.
+  template <class Visit>
+  static void for_each_range(const Runs& ranks, Visit visit) {
+    for (const Run& run : ranks) {
+      const uint32_t step = run.stride == 1 ? run.count : 1;
+      for (uint32_t position = 0; position < run.count; position += step)
+        visit(run.at(position), run.at(position) + step);
+    }
+  }
+
+  void cut(uint32_t first, uint32_t end) {
+    if (contains(end)) ends_.try_emplace(end, std::prev(ends_.upper_bound(end))->second);
+    const auto next = ends_.erase(ends_.lower_bound(first), ends_.lower_bound(end));
+    if (next != ends_.begin()) std::prev(next)->second = std::min(std::prev(next)->second, first);
+  }
+
   std::map<uint32_t, uint32_t> ends_;  // of each range, by its first rank
 
  public:

@@ -181,6 +181,12 @@ Result<Findings> commit(Disk& disk, const CommitFlush& task) {
       .map([&] { return Findings{.checksum = fresh.manifest}; });
 }
 
+Result<Findings> relist(Disk& disk, const Relist& task) {
+  return check_tenure(disk, task.tenure)
+      .and_then([&] { return write_index(disk, task.tenure, task.name, task.list); })
+      .map([] { return Findings(); });
+}
+
 // Every later index is made from this one's list, or adds folders with higher names.
 Result<Findings> prune(Disk& disk, const Prune& task) {
   for (const std::string& name : disk.list(kIndexFolder).value_or(Names())) {

@@ -28,6 +28,7 @@ constexpr const char* kIndexFolder = "index";
 [[nodiscard]] Result<Findings> survey(Disk& disk, const Survey& task);
 [[nodiscard]] Result<Findings> adopt(Disk& disk, const Adopt& task);
 [[nodiscard]] Result<Findings> commit(Disk& disk, const CommitFlush& task);
+[[nodiscard]] Result<Findings> relist(Disk& disk, const Relist& task);
 [[nodiscard]] Result<Findings> prune(Disk& disk, const Prune& task);
 
 }  // namespace pset::flush

@@ -2,6 +2,7 @@
 // again. Each asks anew for whatever the log still lacks, so any note may be lost or come late.
 #pragma once
 
+#include "base/bitmap.hpp"
 #include "directory/flush_state.hpp"
 #include "flush/settings.hpp"
 #include "flush/tasks.hpp"
@@ -17,6 +18,8 @@ struct Facts {
   bool does_world_run = false;
   bool has_job_ended = false;  // or this world has, for good
   FlushState log;
+  bool lacks_ranks = false;           // the world waits for spares
+  Bitmap answering;                   // the nodes that the coordinator hears
   std::optional<Duration> time_left;  // of the allocation, if that is known; negative after its end
 };
 

@@ -2,27 +2,15 @@
 
 #include <algorithm>
 
+#include "flush/describe.hpp"
+
 namespace pset::flush {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kShortestRetryPause = std::chrono::seconds(1);
-
-uint32_t width_of(const Facts& facts) { return facts.log.terms.value_or(FlushTerms()).width; }
-
-size_t writers_in(const Facts& facts, const OpenFlush& open) {
-  return std::min<size_t>(open.claims.size(), width_of(facts));
-}
-
-// Each renewal is an entry of the log, so all writers together make at most 25 in a second.
-Duration renewal_interval(const Facts& facts, const OpenFlush& open) {
-  const uint32_t most = std::min(width_of(facts), open.commit.ranks);
-  return std::max<Duration>(std::chrono::seconds(1), most * milliseconds(40));
-}
-
-Duration turn_of(NodeId node, const Holding& holding) {
-  if (!holding.own.empty() && holding.own[0] == 0) return {};
+Duration turn_of(NodeId node, const Launcher& launcher) {
+  if (!launcher.own_ranks.empty() && launcher.own_ranks[0] == 0) return {};
   return milliseconds(300) + node.value % 64 * milliseconds(20);
 }
 
@@ -34,22 +22,22 @@ bool has_lasted(bool holds, std::optional<Duration>& since, Duration now, Durati
 
 }  // namespace
 
-std::vector<Effect> Flusher::step(const Facts& facts, const Holding& holding,
-                                  std::optional<Occasion> need) {
-  turn_ = turn_of(facts.self, holding);
+std::vector<Effect> Flusher::step(const Facts& facts, const Launcher& launcher) {
+  turn_ = turn_of(facts.self, launcher);
   task_.watch(facts.now, options_.limit, effects_);
   follow(facts);
-  const std::optional<Occasion> occasion = due(facts, need);
-  if (has_lasted(occasion.has_value(), due_since_, facts.now, turn_) && occasion)
-    submit(facts, FlushBegun{*occasion, word_});
+  tell_of_trouble(facts);
+  const auto due = schedule_.step(facts, launcher);
+  if (has_lasted(!std::holds_alternative<std::monostate>(due), due_since_, facts.now, turn_)) {
+    const auto* occasion = std::get_if<Occasion>(&due);
+    occasion ? submit(facts, FlushBegun{*occasion, word_}) : submit(facts, FlushGivenUp());
+  }
   if (const std::optional<OpenFlush>& open = facts.log.open) {
     Share& share =
-        share_ ? *share_
-               : share_.emplace(Share{facts.log.serial, open->folder, open->name, facts.now});
-    slowest_ = std::max(slowest_, facts.now - share.began_at);
+        share_ ? *share_ : share_.emplace(Share{facts.log.serial, open->folder, open->name});
     share.is_routine = open->occasion == Occasion::kRoutine;
     const ShareClaim* claim = open->claim_of(facts.self);
-    claim ? serve_claim(facts, *open, *claim, share) : make_claim(facts, *open, holding, share);
+    claim ? serve_claim(facts, *open, *claim, share) : make_claim(facts, *open, launcher, share);
     watch_others(facts, *open, share);
   }
   if (facts.log.has_rejected_too_often() && !facts.log.is_rejecting && !facts.has_job_ended) {
@@ -72,18 +60,20 @@ void Flusher::follow(const Facts& facts) {
     clear_up(facts, *share_);
     share_.reset();
   }
-  if (log.failure && log.failure->node == facts.self &&
-      std::exchange(told_failure_, log.failure->serial) != log.failure->serial) {
-    effects_.emplace_back(Say{fmt::format("checkpoint {} could not be flushed: {}",
-                                          log.failure->id.number, log.failure->why)});
+  if (std::exchange(serial_, log.serial) != log.serial) due_since_.reset();
+}
+
+void Flusher::tell_of_trouble(const Facts& facts) {
+  const FlushState& log = facts.log;
+  if (log.failure && std::exchange(seen_failure_, log.failure->serial) != log.failure->serial &&
+      (!told_ || told_->first != log.failure->id ||
+       facts.now - told_->second >= kTellingInterval)) {
+    told_ = {log.failure->id, facts.now};
+    if (log.failure->node == facts.self) effects_.emplace_back(Say{describe_failure(log)});
   }
-  if (std::exchange(serial_, log.serial) != log.serial || log.open) {
-    flushed_at_ = facts.now;
-    due_since_.reset();
-  }
-  if (log.unflushed && std::exchange(commit_, log.unflushed->id) != log.unflushed->id)
-    committed_at_ = facts.now;
-  if (facts.does_world_run) world_seen_at_ = facts.now;
+  const bool has_given_up = log.given_up_by == facts.self;
+  if (!std::exchange(had_given_up_, has_given_up) && has_given_up)
+    effects_.emplace_back(Say{describe_loss(log)});
 }
 
 // Only the log's word allows a pruning. Without it a later index may be made from an earlier list.
@@ -101,49 +91,18 @@ void Flusher::clear_up(const Facts& facts, const Share& share) {
   }
 }
 
-std::optional<Occasion> Flusher::due(const Facts& facts, std::optional<Occasion> need) const {
-  const FlushState& log = facts.log;
-  if (!log.unflushed || log.open) return std::nullopt;
-  if (need == Occasion::kEnd && !log.is_settled(Occasion::kEnd)) return need;
-  if (log.is_resuming()) return std::nullopt;
-  const bool stands_still = facts.now - world_seen_at_ >= kLongStandstill;
-  if ((need || stands_still) && !log.is_settled(Occasion::kLastCopy)) return Occasion::kLastCopy;
-  if (asked_ && log.has_flushed(asked_->first, asked_->second) == false) return Occasion::kRoutine;
-  if (need || facts.has_job_ended) return std::nullopt;
-  bool is_due = false;
-  // A world may be waiting to resume, which it can't while flushes follow one another.
-  if (log.is_settled(Occasion::kLastCopy)) return std::nullopt;
-  if (log.failure) {
-    is_due = facts.now - flushed_at_ >=
-             std::clamp(options_.every, kShortestRetryPause, kLongestRetryPause);
-  } else {
-    // The first commit shows a bad folder early. A fresh commit is worth more than an old one.
-    is_due = log.flushed == CheckpointId() || (log.trial && log.trial->is_passed) ||
-             committed_at_ - flushed_at_ >= options_.every ||
-             facts.now - committed_at_ >= options_.every || is_near_the_end(facts);
-  }
-  return is_due ? std::optional(Occasion::kRoutine) : std::nullopt;
-}
-
-// A job that outlives the end by as much again has been given more time.
-bool Flusher::is_near_the_end(const Facts& facts) const {
-  return facts.time_left && std::chrono::abs(*facts.time_left) <=
-                                std::max(kLastFlushes * slowest_, kShortestLastStretch);
-}
-
-void Flusher::make_claim(const Facts& facts, const OpenFlush& open, const Holding& holding,
+void Flusher::make_claim(const Facts& facts, const OpenFlush& open, const Launcher& launcher,
                          Share& share) {
-  const RankRanges taken = open.taken();
-  const auto free_among = [&](const std::vector<uint32_t>& ranks) {
-    Runs free;
-    for (const uint32_t rank : ranks) {
-      if (!taken.contains(rank) && !share.failed.contains(rank)) append(free, rank);
-    }
-    return free;
-  };
-  if (Runs own = free_among(holding.own); !own.empty()) return submit(facts, ShareClaimed{own});
-  const Runs others =
-      open.is_written() ? free_among({open.commit.ranks}) : free_among(holding.guests);
+  Runs own;
+  Runs others;
+  for (const uint32_t rank :
+       open.is_written() ? std::vector{open.commit.ranks} : launcher.ranks_of(open.commit.id)) {
+    if (open.taken.contains(rank) || share.failed.contains(rank)) continue;
+    append(
+        !open.is_written() && std::ranges::binary_search(launcher.own_ranks, rank) ? own : others,
+        rank);
+  }
+  if (!own.empty()) return submit(facts, ShareClaimed{own});
   const bool is_at_once = !open.is_written() && open.failed.contains_any(others);
   const Duration delay = open.is_written() ? turn_ : kGuestDelay;
   if (has_lasted(!others.empty(), share.room_since, facts.now, delay) || is_at_once)
@@ -153,26 +112,22 @@ void Flusher::make_claim(const Facts& facts, const OpenFlush& open, const Holdin
 void Flusher::serve_claim(const Facts& facts, const OpenFlush& open, const ShareClaim& claim,
                           Share& share) {
   share.room_since.reset();
-  if (&claim >= open.claims.data() + writers_in(facts, open)) return;
+  if (claim.number > facts.log.writers().back().number) return;
   if (claim_ && task_.outcome()) return report(facts, open, claim, share);
-  if (!claim_ && !task_.is_running() && (!open.is_written() || !open.files.empty())) {
-    claim_ = claim.number;
-    renewed_at_ = facts.now;
-    const Tenure tenure{facts.job, open.name.run};
-    if (open.is_written()) {
-      task_.start(CommitFlush{tenure, open.name, facts.log.list_after_flush(""), open.files},
-                  effects_);
-      return;
-    }
-    WriteShare write{tenure, open.folder,
-                     fmt::format("{}-{}.tar", claim.ranks[0].first, claim.number)};
-    for_each_number(claim.ranks, [&](uint32_t rank) { write.ranks.push_back({rank}); });
-    share.files.push_back(write.name);
-    task_.start(std::move(write), effects_);
+  if (claim_ || task_.is_running()) return;
+  claim_ = claim.number;
+  const Tenure tenure{facts.job, open.name.run};
+  if (open.is_written()) {
+    std::vector<Flushed> list = facts.log.list_after_flush("");
+    if (open.is_of_rejection())
+      return task_.start(Relist{tenure, open.name, std::move(list)}, effects_);
+    return task_.start(CommitFlush{tenure, open.name, std::move(list), open.files}, effects_);
   }
-  if (facts.now - renewed_at_ < renewal_interval(facts, open)) return;
-  renewed_at_ = facts.now;
-  submit(facts, ShareRenewed{claim.number});
+  WriteShare write{tenure, open.folder,
+                   fmt::format("{}-{}.tar", claim.ranks[0].first, claim.number)};
+  for_each_number(claim.ranks, [&](uint32_t rank) { write.ranks.push_back({rank}); });
+  share.files.push_back(write.name);
+  task_.start(std::move(write), effects_);
 }
 
 void Flusher::report(const Facts& facts, const OpenFlush& open, const ShareClaim& claim,
@@ -183,9 +138,10 @@ void Flusher::report(const Facts& facts, const OpenFlush& open, const ShareClaim
     const bool hangs = outcome.error().status == PSET_TIMED_OUT;
     share.failed.add(hangs ? Runs{{0, open.commit.ranks + 1}} : claim.ranks);
     if (hangs) share.files.clear();
-    submit(facts, ShareGivenUp{claim.number, explain(outcome.error(), facts, options_)});
+    submit(facts, ShareGivenUp{claim.number, explain(outcome.error(), facts, options_),
+                               hangs || outcome.error().status == kOvertaken});
   } else if (open.is_written()) {
-    share.has_committed = true;
+    share.has_committed = !open.is_of_rejection();
     submit(facts, FlushCommitted{outcome->checksum});
   } else {
     submit(facts, ShareWritten{claim.number, outcome->file});
@@ -193,21 +149,18 @@ void Flusher::report(const Facts& facts, const OpenFlush& open, const ShareClaim
 }
 
 void Flusher::watch_others(const Facts& facts, const OpenFlush& open, Share& share) {
-  const Duration lapse = kMissedRenewals * renewal_interval(facts, open) + turn_;
-  for (const ShareClaim& claim : std::span(open.claims).first(writers_in(facts, open))) {
-    auto& [renewals, since] =
-        share.renewals.try_emplace(claim.number, claim.renewals, facts.now).first->second;
-    if (std::exchange(renewals, claim.renewals) != claim.renewals) since = facts.now;
-    if (claim.node != facts.self && facts.now - since >= lapse)
+  for (const ShareClaim& claim : facts.log.writers()) {
+    const bool is_silent = claim.node != facts.self && !facts.answering.test(claim.node);
+    if (has_lasted(is_silent, share.silent_since[claim.number], facts.now, kLapse + turn_))
       submit(facts, ShareGivenUp{claim.number});
   }
   // After a failure, only a second copy is waited for, and that is claimed at once.
   const Duration patience = (open.why.empty() ? kPatience : kPatience / 3) + turn_;
   if (!has_lasted(open.claims.empty(), share.idle_since, facts.now, patience)) return;
   const uint32_t lacking = open.written.first_gap();
-  submit(facts, FlushFailed{open.failed.contains(lacking)
-                                ? open.why
-                                : fmt::format("no live node has rank {}'s files", lacking)});
+  submit(facts, open.failed.contains(lacking)
+                    ? FlushFailed{open.why, open.is_lasting}
+                    : FlushFailed{fmt::format("no live node has rank {}'s files", lacking), true});
 }
 
 }  // namespace pset::flush

@@ -6,33 +6,33 @@ namespace pset::flush {
 
 namespace fs = std::filesystem;
 
-void HeldParts::hold(const keep::Part& part) {
+void HeldParts::hold(const keep::Part& part, Time now) {
   const std::lock_guard lock(mutex_);
   keep::Store::Entry entry = store_.find(part);
   if (!entry.checksum || held_.contains(part)) return;
   const fs::path from = store_.path_of(part);
   fs::path to = fs::path(from).replace_filename(fmt::format("held.{}", ++count_));
-  if (::rename(from.c_str(), to.c_str()) == 0) held_[part] = {std::move(to), std::move(entry)};
+  if (::rename(from.c_str(), to.c_str()) == 0) held_[part] = {std::move(to), std::move(entry), now};
 }
 
-std::vector<keep::Part> HeldParts::held() const {
+bool HeldParts::is_empty() const {
   const std::lock_guard lock(mutex_);
-  std::vector<keep::Part> parts;
-  for (const auto& [part, held] : held_) parts.push_back(part);
-  return parts;
+  return held_.empty();
 }
 
-std::vector<fs::path> HeldParts::release(const std::vector<keep::Part>& parts,
-                                         const FlushState& log, CheckpointId logged) {
+std::vector<fs::path> HeldParts::release(const FlushState& log, CheckpointId logged, Time read_at) {
   const bool is_log_behind = logged < store_.committed();
   const std::lock_guard lock(mutex_);
   std::vector<fs::path> folders;
-  for (const keep::Part& part : parts) {
+  std::erase_if(held_, [&](const auto& one) {
+    const auto& [part, held] = one;
     const bool is_needed =
-        (is_log_behind && part.id >= logged) || (log.unflushed && log.unflushed->id == part.id) ||
+        held.since > read_at || (is_log_behind && part.id >= logged) ||
+        (log.unflushed && log.unflushed->id == part.id) ||
         (log.open && log.open->commit.id == part.id && !log.open->written.contains(part.rank));
-    if (!is_needed) folders.push_back(held_.extract(part).mapped().folder);
-  }
+    if (!is_needed) folders.push_back(held.folder);
+    return !is_needed;
+  });
   return folders;
 }
 

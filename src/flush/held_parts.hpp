@@ -22,13 +22,12 @@ class HeldParts {
 
   explicit HeldParts(keep::Store& store) : store_(store) {}
 
-  void hold(const keep::Part& part);
-  [[nodiscard]] std::vector<keep::Part> held() const;
-  // Gives up those of `parts` that no flush needs, and returns their folders, to be removed. The
-  // log must have been read after they were held. `logged` is its last commit.
-  [[nodiscard]] std::vector<std::filesystem::path> release(const std::vector<keep::Part>& parts,
-                                                           const FlushState& log,
-                                                           CheckpointId logged);
+  void hold(const keep::Part& part, Time now);
+  [[nodiscard]] bool is_empty() const;
+  // Gives up the parts that no flush needs, and returns their folders, to be removed. The log was
+  // read after `read_at`, and `logged` is its last commit.
+  [[nodiscard]] std::vector<std::filesystem::path> release(const FlushState& log,
+                                                           CheckpointId logged, Time read_at);
 
   [[nodiscard]] std::vector<uint32_t> ranks_of(CheckpointId id) const;
   [[nodiscard]] Result<Opened> open(const keep::Part& part) const;
@@ -37,6 +36,7 @@ class HeldParts {
   struct Held {
     std::filesystem::path folder;
     keep::Store::Entry entry;
+    Time since;
   };
 
   keep::Store& store_;

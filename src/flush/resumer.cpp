@@ -1,5 +1,6 @@
 #include "flush/resumer.hpp"
 
+#include <algorithm>
 #include <array>
 
 #include "directory/job_status.hpp"
@@ -24,7 +25,7 @@ std::vector<Effect> Resumer::step(const Facts& facts) {
     step_ = {};
   } else if (log.resume && log.resume->chosen.world == start_.world && outdated_ != log.serial) {
     log.resume->is_done ? start_ranks(facts, *log.resume) : follow(facts, *log.resume);
-  } else if (is_root() && !log.open && (log.is_resuming() || log.is_settled(Occasion::kLastCopy))) {
+  } else if (is_root() && !log.open && (log.is_resuming() || !log.owes())) {
     choose(facts);
   }
   return std::exchange(effects_, {});
@@ -40,9 +41,11 @@ void Resumer::choose(const Facts& facts) {
                    explain(found->error(), facts, options_));
   }
   const Findings& newest = **found;
+  const bool tries_earlier = start_.is_last_chance && !newest.list.empty() &&
+                             has_one_before(newest.list[0].number, newest.list);
   effects_.emplace_back(
       Submit{{serial, ResumeChosen{start_.world, options_.terms, newest.run, newest.index,
-                                   newest.checksum, newest.list, start_.is_last_chance}}});
+                                   newest.checksum, newest.list, tries_earlier}}});
 }
 
 void Resumer::follow(const Facts& facts, const Resume& resume) {
@@ -50,7 +53,9 @@ void Resumer::follow(const Facts& facts, const Resume& resume) {
   const Flushed* candidate = resume.candidate();
   if (is_root() && std::exchange(told_damage_, resume.damage) != resume.damage)
     effects_.emplace_back(Say{resume.damage});
-  if (!candidate && !resume.chosen.list.empty()) {
+  // What lies beyond a packed checkpoint is of the run that the pack has replaced.
+  const auto passed = std::span(resume.chosen.list).first(resume.position);
+  if ((!candidate && !passed.empty()) || std::ranges::any_of(passed, &Flushed::is_packed)) {
     if (is_root())
       end_job(kFailure, fmt::format("no checkpoint on disk is sound: {}", resume.damage));
     return;

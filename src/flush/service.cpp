@@ -8,8 +8,9 @@
 #include <random>
 
 #include "base/overloaded.hpp"
+#include "flush/describe.hpp"
 #include "keep/folder.hpp"
-#include "keep/log_calls.hpp"
+#include "keep/settings.hpp"
 #include "local/keep_folders.hpp"
 #include "wire/stream.hpp"
 
@@ -18,8 +19,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kIdleLook{200};
-constexpr milliseconds kBusyLook{5};
+constexpr milliseconds kIdleTick{200};
+constexpr milliseconds kBusyTick{50};
 constexpr milliseconds kPatienceInterval{100};
 // Time in which the job was suspended counts against nobody.
 constexpr Duration kLongestTick = milliseconds(500);
@@ -31,25 +32,22 @@ std::optional<Duration> time_left_until(int64_t ends_at) {
   return std::chrono::seconds(ends_at - std::time(nullptr));
 }
 
-bool commits_here(const Facts& facts) {
-  const std::optional<OpenFlush>& open = facts.log.open;
-  return open && open->is_written() && open->claim_of(facts.self);
-}
-
 }  // namespace
 
-Service::Service(Settings settings, keep::Store& store)
+Service::Service(Settings settings, keep::Store& store, std::shared_ptr<LogWatch> watch)
     : settings_(std::move(settings)),
       store_(store),
       parts_(store),
-      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      watch_(std::move(watch)),
+      log_(*watch_, store.world()),
+      launcher_{std::bind_front(&HeldParts::ranks_of, &parts_)},
       flusher_(settings_.options, random_word()) {
   threads_.spawn([this] { run(); });
 }
 
 void Service::hold(const keep::Part& part) {
-  parts_.hold(part);
-  ring();
+  parts_.hold(part, current_time());
+  log_.refresh();
 }
 
 Result<std::optional<int64_t>> Service::restore(const Restart& restart, const Patience& patience) {
@@ -89,19 +87,43 @@ Result<int64_t> Service::await_flush(CheckpointId id, const Patience& patience) 
 void Service::begin(Version world, const std::map<uint32_t, keep::Role>& ranks) {
   const std::lock_guard lock(mutex_);
   own_world_ = world;
-  own_ranks_.clear();
-  for (const auto& [rank, role] : ranks) own_ranks_.push_back(rank);
+  launcher_.own_ranks.clear();
+  for (const auto& [rank, role] : ranks) launcher_.own_ranks.push_back(rank);
+}
+
+void Service::hurry(CheckpointId id) {
+  const std::lock_guard lock(mutex_);
+  flusher_.hurry(id);
+  ring();
+}
+
+void Service::note_danger() {
+  const std::lock_guard lock(mutex_);
+  launcher_.is_in_danger = true;
+  ring();
 }
 
 bool Service::is_awaited() {
   const std::lock_guard lock(mutex_);
-  if (!std::exchange(is_leaving_, true)) ring();
+  if (!std::exchange(launcher_.is_leaving, true)) {
+    told_to_leave_at_ = current_time();
+    log_.refresh();
+  }
   return is_awaited_;
+}
+
+// Thousands of launchers may leave together, so only those that have rank 0's files speak.
+void Service::give_up(std::string_view why) {
+  const std::lock_guard lock(mutex_);
+  const FlushState& log = facts_.log;
+  const std::vector<uint32_t> ranks =
+      log.unflushed ? parts_.ranks_of(log.unflushed->id) : launcher_.own_ranks;
+  if (log.owes() && !ranks.empty() && ranks[0] == 0) lines_.push_back(describe_loss(log, why));
 }
 
 bool Service::is_at_work() const {
   const std::lock_guard lock(mutex_);
-  return flusher_.is_at_work() || !parts_.held().empty();
+  return flusher_.is_at_work() || !parts_.is_empty();
 }
 
 std::vector<std::string> Service::take_lines() {
@@ -110,84 +132,67 @@ std::vector<std::string> Service::take_lines() {
   return std::exchange(lines_, {});
 }
 
-std::optional<int64_t> Service::rejected_before(Version world) const {
-  const std::lock_guard lock(mutex_);
-  const FlushState& log = facts_.log;
-  const bool has_gone_on =
-      log.flushed.version > log.rejection.value_or(Rejection()).world ||
-      (log.unflushed && log.rejection && log.unflushed->id.version > log.rejection->world);
-  return log.rejection && log.rejection->world < world && !has_gone_on ? log.rejection->from
-                                                                       : std::nullopt;
-}
-
-void Service::ring() const { eventfd_write(bell_.get(), 1); }
+void Service::ring() const { eventfd_write(log_.bell(), 1); }
 
 // ---- On the thread ----
 
 void Service::run() {
-  Time looked = current_time();
+  Time ticked = current_time();
   do {
+    const std::optional<LogWatch::Look> look = log_.look();
     std::unique_lock lock(mutex_);
-    const admin::GetStatus question{.tar_files = commits_here(facts_), .world = store_.world()};
-    const bool was_leaving = is_leaving_;
-    lock.unlock();
-    const std::vector<keep::Part> held = parts_.held();
-    const CheckpointId committed = store_.committed();
-    const Result<admin::Status> status = admin::call(settings_.dir, question, keep::kCallLimit);
-    const Time now = current_time();
-    const Duration elapsed = std::min(now - std::exchange(looked, now), kLongestTick);
-
-    lock.lock();
     if (served_ != resuming_) reading_.process.reset();
     served_ = resuming_;
     serve(flushing_, flusher_);
     if (served_) serve(reading_, served_->resumer);
-    if (!status || !status->in_touch || !status->self) continue;
-    step(*status, elapsed);
-    const CheckpointId logged = status->in_memory.value_or(MemoryCheckpoint()).id;
-    if (was_leaving) {
-      const std::optional<Occasion> occasion = need(holding());
-      if (!leaving_since_) leaving_since_ = facts_.now;
-      // After a forced recovery the log may never get the commit that we have seen.
-      const bool is_log_behind =
-          logged < committed && facts_.now - *leaving_since_ < Flusher::kPatience;
-      is_awaited_ = !status->ended && (flusher_.is_at_work() || is_log_behind ||
-                                       (occasion && !facts_.log.is_settled(*occasion)));
-    }
+    if (look && look->asked_at < submitted_at_) continue;
+    const Time now = current_time();
+    const Duration elapsed = std::min(now - std::exchange(ticked, now), kLongestTick);
+    if (!look) continue;
+    step(*look, elapsed);
+    if (launcher_.is_leaving && look->asked_at >= told_to_leave_at_) is_awaited_ = must_stay(*look);
     lock.unlock();
     stepped_.notify_all();
 
-    for (const std::filesystem::path& folder : parts_.release(held, status->flush, logged))
+    for (const std::filesystem::path& folder :
+         parts_.release(look->world->flush, look->world->committed, look->asked_at)) {
       threads_.spawn([=] { keep::remove_folder(folder); });
-    for (const admin::Submit& submit : std::exchange(submits_, {})) {
-      const Result<admin::Status> done = admin::call(settings_.dir, submit, 3 * keep::kCallLimit);
-      if (done) ring();
-      if (done || !std::holds_alternative<Swap>(submit.action) ||
-          done.error().status != PSET_CONFLICT)
-        continue;
-      const std::lock_guard relocked(mutex_);
-      if (served_) served_->resumer.must_stay();
     }
+    send_submits();
   } while (wait());
   flushing_.process.reset();
   reading_.process.reset();
 }
 
-// A large flush has a long state, and lasts for minutes.
+void Service::send_submits() {
+  if (submits_.empty()) return;
+  bool was_turned_away = false;
+  for (const admin::Submit& submit : std::exchange(submits_, {})) {
+    const Result<admin::Status> done = admin::call(settings_.dir, submit, 3 * keep::kCallLimit);
+    const pset_status status = done ? PSET_OK : done.error().status;
+    was_turned_away = was_turned_away || status == PSET_UNREACHABLE || status == PSET_ENDED;
+    if (status != PSET_CONFLICT || !std::holds_alternative<Swap>(submit.action)) continue;
+    const std::lock_guard lock(mutex_);
+    if (served_) served_->resumer.must_stay();
+  }
+  if (was_turned_away && !threads_.pause()) return;
+  submitted_at_ = current_time();
+  log_.refresh();
+}
+
 bool Service::wait() {
   std::unique_lock lock(mutex_);
-  const size_t claims = facts_.log.open ? facts_.log.open->claims.size() : 0;
-  const milliseconds pause = is_active_ ? kBusyLook + milliseconds(claims / 2) : kIdleLook;
+  const milliseconds pause = is_active_ ? kBusyTick : kIdleTick;
   lock.unlock();
   const auto descriptor_of = [](const Work& work) {
     return work.process ? work.process->descriptor() : -1;
   };
-  std::array watched{pollfd{threads_.stop_descriptor(), POLLIN}, pollfd{bell_.get(), POLLIN},
+  std::array watched{pollfd{threads_.stop_descriptor(), POLLIN}, pollfd{log_.bell(), POLLIN},
                      pollfd{descriptor_of(flushing_), POLLIN},
                      pollfd{descriptor_of(reading_), POLLIN}};
   poll(watched.data(), watched.size(), static_cast<int>(pause.count()));
   eventfd_t rings = 0;
-  eventfd_read(bell_.get(), &rings);
+  eventfd_read(log_.bell(), &rings);
   return watched[0].revents == 0;
 }
 
@@ -202,43 +207,34 @@ void Service::serve(Work& work, Machine& machine) {
   }
 }
 
-void Service::step(const admin::Status& status, Duration elapsed) {
-  world_ = status.world.set;
+void Service::step(const LogWatch::Look& look, Duration elapsed) {
+  const flush_news::Job& job = *look.job;
+  const flush_news::World& world = *look.world;
+  world_ = world.set;
   facts_ = {.now = facts_.now + elapsed,
-            .self = status.self.value_or(NodeId()),
-            .job = fmt::format("{:016x}", status.job.value),
+            .self = job.self.value_or(NodeId()),
+            .job = fmt::format("{:016x}", job.id.value),
             .world = world_.version,
-            .does_world_run = status.world.current,
-            .has_job_ended = keep::is_over(status),
-            .log = status.flush,
-            .time_left = time_left_until(status.settings.ends_at)};
-  has_world_ended_ = keep::has_world_ended(status);
-  const Holding held = holding();
-  for (Effect& effect : flusher_.step(facts_, held, need(held))) carry_out(effect, flushing_);
+            .does_world_run = world.runs,
+            .has_job_ended = job.has_ended || world.has_ended,
+            .log = world.flush,
+            .lacks_ranks = world.lacks_ranks,
+            .answering = job.answering,
+            .time_left = time_left_until(job.ends_at)};
+  launcher_.is_resuming = served_ && served_->resumer.needs_flush();
+  for (Effect& effect : flusher_.step(facts_, launcher_)) carry_out(effect, flushing_);
   if (served_) {
     for (Effect& effect : served_->resumer.step(facts_)) carry_out(effect, reading_);
   }
-  is_active_ =
-      facts_.log.open || is_leaving_ || (served_ && facts_.world == served_->restart.world);
+  is_active_ = facts_.log.open || launcher_.is_leaving || served_;
 }
 
-Holding Service::holding() const {
-  const FlushState& log = facts_.log;
-  const std::optional<KeptCommit> commit = log.open ? log.open->commit : log.unflushed;
-  Holding held;
-  for (const uint32_t rank : commit ? parts_.ranks_of(commit->id) : std::vector<uint32_t>())
-    (std::ranges::binary_search(own_ranks_, rank) ? held.own : held.guests).push_back(rank);
-  return held;
-}
-
-// A launcher that leaves is not needed once a world has gone on without it.
-std::optional<Occasion> Service::need(const Holding& held) const {
-  if (has_world_ended_ || (is_leaving_ && facts_.has_job_ended)) return Occasion::kEnd;
-  const bool has_copies = !held.own.empty() || !held.guests.empty();
-  const bool is_replaced = facts_.does_world_run && facts_.world > own_world_;
-  if ((is_leaving_ && has_copies && !is_replaced) || (served_ && served_->resumer.needs_flush()))
-    return Occasion::kLastCopy;
-  return std::nullopt;
+bool Service::must_stay(const LogWatch::Look& look) {
+  if (!leaving_since_) leaving_since_ = facts_.now;
+  // After a forced recovery the log may never get the commit that we have seen.
+  const bool is_log_behind = look.world->committed < store_.committed() &&
+                             facts_.now - *leaving_since_ < Flusher::kPatience;
+  return !look.job->is_concluded && (flusher_.must_stay() || is_log_behind);
 }
 
 void Service::carry_out(Effect& effect, Work& work) {

@@ -7,6 +7,7 @@
 #include "flush/flusher.hpp"
 #include "flush/held_parts.hpp"
 #include "flush/helper_process.hpp"
+#include "flush/log_watch.hpp"
 #include "flush/resumer.hpp"
 #include "keep/disk_tier.hpp"
 #include "keep/threads.hpp"
@@ -16,17 +17,20 @@ namespace pset::flush {
 
 class Service : public keep::DiskTier {
  public:
-  Service(Settings settings, keep::Store& store);
+  // All of a launcher's worlds share `watch`.
+  Service(Settings settings, keep::Store& store, std::shared_ptr<LogWatch> watch);
 
   void hold(const keep::Part& part) override;
   [[nodiscard]] Result<std::optional<int64_t>> restore(const Restart& restart,
                                                        const Patience& patience) override;
   [[nodiscard]] Result<int64_t> await_flush(CheckpointId id, const Patience& patience) override;
   void begin(Version world, const std::map<uint32_t, keep::Role>& ranks) override;
+  void hurry(CheckpointId id) override;
+  void note_danger() override;
   [[nodiscard]] bool is_awaited() override;
+  void give_up(std::string_view why) override;
   [[nodiscard]] bool is_at_work() const override;
   [[nodiscard]] std::vector<std::string> take_lines() override;
-  [[nodiscard]] std::optional<int64_t> rejected_before(Version world) const override;
 
  private:
   // A machine's task.
@@ -42,13 +46,13 @@ class Service : public keep::DiskTier {
 
   void ring() const;
   void run();
+  void send_submits();
   [[nodiscard]] bool wait();
   // These need the lock.
   template <class Machine>
   void serve(Work& work, Machine& machine);
-  void step(const admin::Status& status, Duration elapsed);
-  [[nodiscard]] Holding holding() const;
-  [[nodiscard]] std::optional<Occasion> need(const Holding& held) const;
+  void step(const LogWatch::Look& look, Duration elapsed);
+  [[nodiscard]] bool must_stay(const LogWatch::Look& look);
   void carry_out(Effect& effect, Work& work);
   [[nodiscard]] Result<> fill_in(Task& task, Work& work) const;
   [[nodiscard]] SavedRole saved(keep::Role role) const;
@@ -56,27 +60,28 @@ class Service : public keep::DiskTier {
   const Settings settings_;
   keep::Store& store_;
   HeldParts parts_;
-  const Descriptor bell_;
+  const std::shared_ptr<LogWatch> watch_;
+  LogWatch::Follower log_;
 
   // Only the thread uses these.
   Work flushing_;
   Work reading_;
   std::vector<admin::Submit> submits_;
+  Time submitted_at_;  // an older look at the log would make the machines ask for the same again
 
   mutable std::mutex mutex_;  // for the rest
   std::condition_variable stepped_;
   Facts facts_;
   SetName world_;  // as the log has it
   Version own_world_;
-  std::vector<uint32_t> own_ranks_;
+  Launcher launcher_;
   Flusher flusher_;
   std::shared_ptr<Resuming> resuming_;
   std::shared_ptr<Resuming> served_;  // the one whose task `reading_` has
-  bool has_world_ended_ = false;      // by itself, while the job may go on
-  bool is_leaving_ = false;
+  Time told_to_leave_at_;
   std::optional<Duration> leaving_since_;
   bool is_awaited_ = true;
-  bool is_active_ = false;  // so the log is read often
+  bool is_active_ = false;  // so the machines' clocks tick often
   std::vector<std::string> lines_;
   keep::Threads threads_;
 };

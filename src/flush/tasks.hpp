@@ -62,6 +62,14 @@ struct CommitFlush {
   PSET_FIELDS(tenure, name, list, files)
 };
 
+// Writes an index that lacks what has been rejected.
+struct Relist {
+  Tenure tenure;
+  IndexName name;
+  std::vector<Flushed> list;
+  PSET_FIELDS(tenure, name, list)
+};
+
 // Removes what an index that the log has makes needless.
 struct Prune {
   IndexName name;
@@ -104,7 +112,7 @@ struct Pack {
 };
 
 using Task = std::variant<Survey, Restore, Adopt, WriteShare, CommitFlush, Prune, Discard, Inspect,
-                          RejectOnDisk, Unpack, Pack>;
+                          RejectOnDisk, Unpack, Pack, Relist>;
 
 // What a task has found or made. Each fills in only what bears on it.
 struct Findings {

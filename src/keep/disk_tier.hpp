@@ -36,16 +36,20 @@ class DiskTier {
                                                                const Patience& patience) = 0;
   // Has that commit or a later one flushed, and gives its number.
   [[nodiscard]] virtual Result<int64_t> await_flush(CheckpointId id, const Patience& patience) = 0;
+  // Has that commit or a later one flushed at once, and again after each failure. It does not wait.
+  virtual void hurry(CheckpointId id) = 0;
 
+  // The launcher will leave. From now on, each commit of which it has files is flushed at once.
+  virtual void note_danger() = 0;
   // For a launcher that is about to exit, and whose ranks' seals are settled: true while it must
-  // stay for a flush. The first call asks for that flush.
+  // stay for a flush.
   [[nodiscard]] virtual bool is_awaited() = 0;
+  // The launcher leaves without waiting any longer. If the disk lacks a commit, a line says so.
+  virtual void give_up(std::string_view why) = 0;
   // Whether it has work in the folder, or files that a flush may need.
   [[nodiscard]] virtual bool is_at_work() const = 0;
   // For the user.
   [[nodiscard]] virtual std::vector<std::string> take_lines() = 0;
-  // The first number that was given up, if that attempt follows a rejection.
-  [[nodiscard]] virtual std::optional<int64_t> rejected_before(Version world) const = 0;
 };
 
 }  // namespace pset::keep

@@ -69,7 +69,7 @@ KeptWorld::Need KeptWorld::sweep() {
   if (status->in_memory) deposits_->drop_before(status->in_memory->id);
   if (disk_ && disk_->is_at_work()) return Need::kWhole;
   if (!has_world_ended(*status)) return Need::kParts;
-  return status->flush.is_settled(Occasion::kEnd) ? Need::kNothing : Need::kWhole;
+  return status->flush.owes() ? Need::kWhole : Need::kNothing;
 }
 
 Result<> KeptWorld::begin(const SetName& set, uint32_t size, Cast cast) {
@@ -160,7 +160,7 @@ bool KeptWorld::is_settling() {
 }
 
 std::optional<int64_t> KeptWorld::rejected() const {
-  return disk_ ? disk_->rejected_before(version_) : std::nullopt;
+  return runners_.empty() ? std::nullopt : runners_.back()->rejected();
 }
 
 std::vector<std::string> KeptWorld::farewell() {

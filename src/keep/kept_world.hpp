@@ -99,7 +99,7 @@ class KeptWorld {
   // For a launcher whose ranks are gone for good: whether it must stay for the
   // commit of their last seal. Call it again and again.
   [[nodiscard]] bool is_settling();
-  // As DiskTier::rejected_before(), for the last attempt that has begun.
+  // As FlushState::rejected_before(), for the last attempt that has begun.
   [[nodiscard]] std::optional<int64_t> rejected() const;
   // Lines for the user on what goes with the job. Only rank 0's launcher has any.
   [[nodiscard]] std::vector<std::string> farewell();
@@ -109,6 +109,8 @@ class KeptWorld {
   [[nodiscard]] bool holds_last_copy();
   // The same: as DiskTier::is_awaited().
   [[nodiscard]] bool owes_flush() { return disk_ && disk_->is_awaited(); }
+  // Null without --flush.
+  [[nodiscard]] DiskTier* disk() { return disk_.get(); }
 
  private:
   [[nodiscard]] std::shared_ptr<Runner> present() const;

@@ -244,7 +244,10 @@ void Runner::recall() {
     const Result<admin::Status> status = declare(settings_);
     if (!status || status->world.set.version < set_.version) continue;
     glanced_ = status->applied;
-    return step([&] { machine_.recalled(distrusted(last_in(*status), status->flush)); });
+    return step([&] {
+      rejected_ = status->flush.rejected_before(set_.version);
+      machine_.recalled(distrusted(last_in(*status), status->flush));
+    });
   } while (threads_.pause());
 }
 

@@ -48,6 +48,7 @@ class Runner {
   [[nodiscard]] News take_news(Duration elapsed);
   [[nodiscard]] bool is_ready() const { return ready_; }
   [[nodiscard]] std::map<std::string, std::string> variables_for(uint32_t rank) const;
+  [[nodiscard]] std::optional<int64_t> rejected() const { return rejected_; }
   [[nodiscard]] std::optional<int64_t> unsettled();
   [[nodiscard]] bool awaits_commit(uint32_t rank);
   [[nodiscard]] bool is_settling();
@@ -134,6 +135,7 @@ class Runner {
   Descriptor bell_;
   std::optional<CheckpointId> restored_;  // it is set before ready_
   std::optional<int64_t> from_disk_;      // so is this number, of what was restored from there
+  std::optional<int64_t> rejected_;       // and this one, as FlushState::rejected_before()
   std::atomic<bool> ready_ = false;
   // The last entry that the daemon has shown. A seal that is dated too early only favours the disk.
   std::atomic<Index> glanced_;

@@ -68,6 +68,7 @@ std::shared_ptr<KeptWorld> Service::open_world(const std::string& name) {
       has_many_worlds_ ? root_ / fmt::format("of.{}", ++stores_made_) : root_;
   for (const std::filesystem::path& one : {root_, folder}) mkdir(one.c_str(), 0700);
   world = std::make_shared<KeptWorld>(std::move(settings), folder, slots_, streams_, make_disk_);
+  if (is_in_danger_ && world->disk() != nullptr) world->disk()->note_danger();
   return world;
 }
 
@@ -129,6 +130,12 @@ bool Service::ask_all(bool (KeptWorld::*question)()) {
   return std::ranges::count_if(all(), question) > 0;
 }
 
+void Service::note_danger() {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(is_in_danger_, true) || !make_disk_) return;
+  for (const auto& [name, world] : worlds_) world->disk()->note_danger();
+}
+
 void Service::note_leaving() {
   if (server_) server_->note_leaving();
 }
@@ -139,6 +146,11 @@ bool Service::holds_last_copy() {
 }
 
 bool Service::owes_flush() { return ask_all(&KeptWorld::owes_flush); }
+
+void Service::give_up_flushes(std::string_view why) {
+  if (!make_disk_) return;
+  for (const auto& world : all()) world->disk()->give_up(why);
+}
 
 // ---- On the thread ----
 

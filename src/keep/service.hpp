@@ -31,11 +31,15 @@ class Service {
 
   // It asks the daemon, and is false if that does not answer.
   [[nodiscard]] bool has_job_ended() const;
+  // The launcher will leave, so its copies are in danger: see DiskTier::note_danger().
+  void note_danger();
   // From now on, nobody should count on our copies.
   void note_leaving();
   // For a launcher that is leaving. They are true if those of KeptWorld are for any world.
   [[nodiscard]] bool holds_last_copy();
   [[nodiscard]] bool owes_flush();
+  // The launcher leaves without waiting for owes_flush(). serve() then says what that costs.
+  void give_up_flushes(std::string_view why);
 
  private:
   using Worlds = std::vector<std::shared_ptr<KeptWorld>>;
@@ -60,9 +64,10 @@ class Service {
   const bool has_many_worlds_;
   const KeptWorld::MakeDisk make_disk_;
   const std::shared_ptr<Streams> streams_;
-  mutable std::mutex mutex_;                                  // for the next three
+  mutable std::mutex mutex_;                                  // for the next four
   std::map<std::string, std::shared_ptr<KeptWorld>> worlds_;  // by Settings::world
   uint64_t stores_made_ = 0;
+  bool is_in_danger_ = false;
   std::vector<std::string> last_lines_;  // of worlds that have been retired
   std::unique_ptr<Server> server_;
   Threads threads_;

@@ -12,8 +12,11 @@ namespace {
 
 class Call {
  public:
-  Call(Descriptor socket, const std::filesystem::path& dir, Duration timeout)
-      : socket_(std::move(socket)), daemon_("the daemon on " + dir.string()), timeout_(timeout) {}
+  Call(Descriptor socket, const std::filesystem::path& dir, Duration timeout, int cancel)
+      : socket_(std::move(socket)),
+        daemon_("the daemon on " + dir.string()),
+        timeout_(timeout),
+        cancel_(cancel) {}
 
   Result<> send(std::string_view bytes) {
     while (!bytes.empty()) {
@@ -44,7 +47,7 @@ class Call {
 
  private:
   Result<> wait_for(short events) const {
-    pollfd watched{.fd = socket_.get(), .events = events};
+    std::array watched{pollfd{socket_.get(), events}, pollfd{cancel_, POLLIN}};
     while (true) {
       const auto spent =
           std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_);
@@ -53,8 +56,10 @@ class Call {
                     format_duration(timeout_));
       }
       const Duration wait = std::min<Duration>(timeout_ - spent, std::chrono::hours(1));
-      if (::poll(&watched, 1, std::chrono::ceil<std::chrono::milliseconds>(wait).count()) > 0)
-        return {};
+      const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(wait).count();
+      if (::poll(watched.data(), watched.size(), static_cast<int>(milliseconds)) <= 0) continue;
+      if (watched[0].revents != 0) return {};
+      return fail(PSET_SUPERSEDED, "the call to {} was cancelled", daemon_);
     }
   }
 
@@ -65,14 +70,16 @@ class Call {
   Descriptor socket_;
   std::string daemon_;
   Duration timeout_;
+  int cancel_;
   std::chrono::steady_clock::time_point start_ = std::chrono::steady_clock::now();
 };
 
 }  // namespace
 
 Result<std::string> exchange(Descriptor socket, const std::filesystem::path& dir,
-                             std::string_view banner, std::string_view request, Duration timeout) {
-  Call call(std::move(socket), dir, timeout);
+                             std::string_view banner, std::string_view request, Duration timeout,
+                             int cancel) {
+  Call call(std::move(socket), dir, timeout, cancel);
   return call.send(std::string(banner).append(request)).and_then([&] {
     return call.receive(banner);
   });

@@ -246,6 +246,7 @@ Result<Findings> carry_out(const Order& order, const Progress& progress) {
                  [&](const Adopt& task) { return adopt(disk, task); },
                  [&](const WriteShare& task) { return write_share(disk, task); },
                  [&](const CommitFlush& task) { return commit(disk, task); },
+                 [&](const Relist& task) { return relist(disk, task); },
                  [&](const Prune& task) { return prune(disk, task); },
                  [&](const Discard& task) { return discard(disk, task); },
                  [&](const Inspect& task) { return inspect(disk, task); },

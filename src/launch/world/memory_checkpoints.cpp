@@ -44,11 +44,12 @@ keep::Settings settings_of(const Plan& plan) {
 
 keep::KeptWorld::MakeDisk disk_maker(const Plan& plan) {
   if (!plan.flush) return {};
-  return [all = *plan.flush, only = plan.set](keep::Store& store) {
+  return [all = *plan.flush, only = plan.set,
+          watch = std::make_shared<flush::LogWatch>(plan.dir)](keep::Store& store) {
     flush::Settings own = all;
     own.options.folder =
         std::filesystem::path(all.options.folder) / (store.world().empty() ? only : store.world());
-    return std::make_unique<flush::Service>(std::move(own), store);
+    return std::make_unique<flush::Service>(std::move(own), store, watch);
   };
 }
 
@@ -68,6 +69,7 @@ void NodeKeeper::serve(Time now) {
 void NodeKeeper::begin_exit(SupervisorLink& link) {
   if (exit_ != Exit::kNone) return;
   exit_ = Exit::kDue;
+  note_danger();
   if (plan_.flush) link.set_least_stake(Stake::kRanks);
 }
 
@@ -89,6 +91,9 @@ void NodeKeeper::serve_exit(SupervisorLink& link, bool job_over, bool are_result
     if (are_results_safe && link.notice().ended) link.note_only_flushes();
     return;
   }
+  service_.give_up_flushes(is_interrupted_           ? "its launcher was interrupted"
+                           : link.notice().concluded ? "the job was told not to wait for its flush"
+                                                     : "the job has no majority");
   serve(now);
   exit_ = Exit::kDone;
 }

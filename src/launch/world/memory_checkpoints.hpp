@@ -26,6 +26,8 @@ class NodeKeeper {
   // It asks the daemon, and is false if that does not answer.
   [[nodiscard]] bool has_job_ended() const { return service_.has_job_ended(); }
 
+  // The launcher will leave, however long its ranks take. So the last commit is flushed at once.
+  void note_danger() { service_.note_danger(); }
   // The launcher is leaving. From now on the job's status waits for its part in the last flush.
   void begin_exit(SupervisorLink& link);
   // Call it again and again, once the slots have left and the last seals are settled. It hands

@@ -1,6 +1,7 @@
 """pset launch --flush: when checkpoints reach the disk, and what happens if they can't."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -144,7 +145,7 @@ def test_a_world_that_shrinks_flushes_its_last_commit_and_ends(chain):
 
 
 def test_a_full_folder_stops_no_rank_and_fails_the_job(chain, preload):
-    job = chain.start(**preload(BAD_DISK))
+    job = chain.start("--flush-limit", "5s", **preload(BAD_DISK))
     flush(job, 10)
     full = sign(job, "full")
     job.commit(20)
@@ -159,6 +160,9 @@ def test_a_full_folder_stops_no_rank_and_fails_the_job(chain, preload):
     (job.cluster.folder / "stop").touch()
     assert job.world.status() == 74
     assert chain.on_disk() == [30, 10]
+    loss = "checkpoint 40 is given up without having reached the disk: .*No space left on device"
+    assert re.search(loss, job.world.errors.read_text())
+    assert re.search(loss, job.cluster.pset("log").stdout)
 
 
 def test_a_hung_folder_stops_no_commit_and_no_restart(chain, preload):
@@ -186,7 +190,7 @@ def test_a_folder_that_hangs_for_good_fails_the_job(chain, preload):
 
 
 def test_a_folder_that_is_removed_is_not_made_again(chain):
-    job = chain.start()
+    job = chain.start("--flush-limit", "5s")
     flush(job, 10)
     eventually(lambda: len(list(chain.folder.glob("index/[0-9]*"))) == 1)
     shutil.rmtree(chain.folder)

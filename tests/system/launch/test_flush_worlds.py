@@ -100,7 +100,7 @@ def test_the_job_waits_for_the_last_worlds_flush_though_only_its_buddy_is_left(s
 
 
 def test_a_world_whose_last_flush_fails_gets_74_and_so_does_the_job(start, folder, preload):
-    job = flush_all(start(**preload(BAD_DISK)), 10)
+    job = flush_all(start("--flush-limit", "5s", **preload(BAD_DISK)), 10)
     first, second, third = job.members
     full = sign(job, "full")
     first.order("save 20; exit")

@@ -14,6 +14,8 @@ namespace {
 constexpr uint32_t kRanks = 3;  // one on each node, whose buddy is the next
 constexpr int kStormTurns = 1500;
 constexpr int kCalmTurns = 3000;
+constexpr uint32_t kKillTurns = 400;
+constexpr Duration kLimit = std::chrono::seconds(20);
 constexpr Duration kTurn = std::chrono::milliseconds(200);
 
 struct Violation {
@@ -53,7 +55,7 @@ class Simulation {
  public:
   Simulation(uint64_t seed, Tally& tally) : dice_(seed), tally_(tally) {
     options_ = {.every = std::chrono::seconds(draw(2) * 5),
-                .limit = std::chrono::seconds(20),
+                .limit = kLimit,
                 .terms = {2, 1 + draw(kRanks), UINT32_MAX}};
     begin_job();
   }
@@ -85,7 +87,11 @@ class Simulation {
     std::optional<Lineage> read;  // by its last Restore
     bool has_started = false;
     int paused_turns = 0;
+    bool is_leaving = false;
+    bool has_left = false;
   };
+  // How the job is ending. With kHung some rank never goes, and SIGKILL comes in the end.
+  enum class Ending : uint8_t { kNone, kHung, kSignalled, kLogged };
 
   uint32_t draw(uint32_t bound) { return dice_() % bound; }
   bool is_unlucky(uint32_t one_in) { return !is_calm_ && draw(one_in) == 0; }
@@ -114,6 +120,8 @@ class Simulation {
     memory_.reset();
     bytes_.clear();
     world_ = {};
+    ending_ = Ending::kNone;
+    has_excuse_ = is_full_;
     begin_world(false);
   }
 
@@ -145,7 +153,13 @@ class Simulation {
 
   void strike() {
     const uint32_t rank = draw(kRanks);
-    switch (draw(9)) {
+    const uint32_t fault = draw(12);
+    has_excuse_ = has_excuse_ || fault == 2 || (fault >= 6 && fault <= 8);
+    switch (fault) {
+      case 9:
+      case 10:
+      case 11:
+        return end_job();
       case 0:
       case 1:
         return begin_job();
@@ -170,9 +184,37 @@ class Simulation {
     }
   }
 
+  // All launchers are told to leave. Whatever flush is open, and although the folder may be full
+  // for a while, the disk must then get the last commit and the last rejection.
+  void end_job() {
+    if (has_excuse_) return;
+    is_calm_ = true;
+    const uint32_t full_turns = draw(2) * draw(kLimit / kTurn / 2);
+    const uint32_t last_seal = draw(20);
+    ending_ = static_cast<Ending>(1 + draw(3));
+    for (Node& node : nodes_) {
+      freeze(node.reading);
+      node.resumer.reset();
+    }
+    for (uint32_t turn = 0; !std::ranges::all_of(nodes_, &Node::has_left); ++turn) {
+      if (ending_ == Ending::kHung && turn == kKillTurns) break;
+      require(turn < kCalmTurns, "a launcher never leaves");
+      is_full_ = turn < full_turns;
+      are_ranks_gone_ = turn >= last_seal;
+      for (Node& node : nodes_) node.is_leaving = are_ranks_gone_ && ending_ != Ending::kHung;
+      take_turn();
+    }
+    require(!log_.loss(), "ends without the last commit or rejection on disk");
+    ++tally_.endings;
+    is_calm_ = is_full_ = are_ranks_gone_ = false;
+    begin_job();
+  }
+
   void reject() {
     const int64_t from = log_.current.value_or(0) - draw(4);
-    const FlushNote note{.what = Rejection{world_, from, draw(4) == 0}};
+    const FlushNote note{
+        .what = Rejection{
+            .world = world_, .from = from, .starts_over = draw(4) == 0, .is_flushed = true}};
     if (!log_.check(note)) return;
     ++tally_.rejections;
     log_.apply(note, world_);
@@ -205,8 +247,14 @@ class Simulation {
         (resumes && log_.resume && log_.resume->chosen.world != world_)) {
       return;
     }
+    const bool is_of_rejection = log_.open && log_.open->is_of_rejection();
     log_.apply(note, world_);
-    if (std::holds_alternative<FlushCommitted>(note.what)) {
+    if (std::holds_alternative<FlushCommitted>(note.what) && is_of_rejection) {
+      const Result<Findings> index = SteppedTask(files_, read_newest_index).finish();
+      for (const Flushed& one : index.value_or(Findings()).list)
+        require(one.number < log_.rejection.value_or(Rejection()).from,
+                "lists one that was rejected");
+    } else if (std::holds_alternative<FlushCommitted>(note.what)) {
       ++tally_.flushes;
       reported_.emplace_back(log_.flushed.number, bytes_.at(log_.flushed));
     }
@@ -268,6 +316,7 @@ class Simulation {
         Overloaded{[&](const Survey& own) { return bind(survey, own); },
                    [&](const Adopt& own) { return bind(adopt, own); },
                    [&](const CommitFlush& own) { return bind(flush::commit, own); },
+                   [&](const Relist& own) { return bind(relist, own); },
                    [&](const Prune& own) { return bind(prune, own); },
                    [&](const WriteShare& own) -> Work {
                      const Lineage bytes =
@@ -329,23 +378,40 @@ class Simulation {
     }
   }
 
+  [[nodiscard]] Facts facts_for(uint32_t rank) const {
+    Facts facts{.self = NodeId(rank),
+                .job = fmt::format("job {}", job_),
+                .world = world_,
+                .does_world_run = true,
+                .has_job_ended = ending_ == Ending::kLogged,
+                .log = log_.excerpt_for(NodeId(rank))};
+    for (uint32_t other = 0; other < kRanks; ++other) {
+      if (nodes_[other].paused_turns == 0 && !nodes_[other].has_left)
+        facts.answering.set(NodeId(other));
+    }
+    return facts;
+  }
+
   void serve(Node& node, uint32_t rank) {
+    if (node.has_left) return;
     if (node.paused_turns > 0) return void(--node.paused_turns);
     const Duration now = node.facts.now + kTurn;
-    if (node.facts.job.empty() || !is_unlucky(4))
-      node.facts = {now, NodeId(rank), fmt::format("job {}", job_), world_, true, false, log_};
+    if (node.facts.job.empty() || !is_unlucky(4)) node.facts = facts_for(rank);
     node.facts.now = now;
-    const FlushState& log = node.facts.log;
-    const CheckpointId id = (log.open ? log.open->commit : log.unflushed.value_or(KeptCommit())).id;
-    Holding holding;
-    for (uint32_t held = 0; held < kRanks; ++held) {
-      if (node.parts.contains({id, held}))
-        (held == rank ? holding.own : holding.guests).push_back(held);
-    }
-    const bool needs = node.resumer && node.resumer->needs_flush();
-    carry_out(node.flusher.step(node.facts, holding,
-                                needs ? std::optional(Occasion::kLastCopy) : std::nullopt),
-              node, node.flushing);
+    const auto ranks_of = [&](CheckpointId id) {
+      std::vector<uint32_t> ranks;
+      for (uint32_t held = 0; held < kRanks; ++held) {
+        if (node.parts.contains({id, held})) ranks.push_back(held);
+      }
+      return ranks;
+    };
+    const Launcher launcher{ranks_of,
+                            {rank},
+                            ending_ != Ending::kNone,
+                            node.is_leaving,
+                            node.resumer && node.resumer->needs_flush()};
+    carry_out(node.flusher.step(node.facts, launcher), node, node.flushing);
+    node.has_left = node.is_leaving && !node.flusher.must_stay();
     advance(node.flushing, node.flusher, node);
     if (!node.resumer) return;
     Resumer& resumer = *node.resumer;
@@ -354,7 +420,8 @@ class Simulation {
   }
 
   void take_turn() {
-    if (std::ranges::all_of(nodes_, &Node::has_started) && draw(8) == 0) commit();
+    if (std::ranges::all_of(nodes_, &Node::has_started) && !are_ranks_gone_ && draw(8) == 0)
+      commit();
     for (uint32_t rank = 0; rank < kRanks; ++rank) serve(nodes_[rank], rank);
     for (const FlushNote& note : std::exchange(notes_, {}))
       is_unlucky(3) ? notes_.push_back(note) : deliver(note);
@@ -376,11 +443,14 @@ class Simulation {
   uint64_t names_ = 0;
   bool is_calm_ = false;
   bool is_full_ = false;
+  bool are_ranks_gone_ = false;
+  bool has_excuse_ = false;  // for a loss, since a node or the folder has failed in this job
   Files files_;
   std::list<std::pair<uint64_t, Running>> frozen_;  // with their jobs
 
   uint64_t job_ = 0;
   Version world_;
+  Ending ending_ = Ending::kNone;
   FlushState log_;
   std::vector<FlushNote> notes_;  // on their way
   std::vector<Node> nodes_;

@@ -16,8 +16,8 @@ TEST(FlushSimulation, NoLateWriteSpoilsTheFolder) {
     const std::string violation = play(seed, tally);
     ASSERT_TRUE(violation.empty()) << "seed " << seed << " " << violation;
   }
-  for (const uint64_t count :
-       {tally.flushes, tally.resumes, tally.rejections, tally.trials, tally.late_steps}) {
+  for (const uint64_t count : {tally.flushes, tally.resumes, tally.rejections, tally.trials,
+                               tally.endings, tally.late_steps}) {
     EXPECT_GE(count, seeds / 4);
   }
 }
