@@ -14,6 +14,12 @@ using namespace pset;
 namespace {
 
 std::atomic<bool> has_sealed = false;
+std::atomic<int> asking_threads = 0;
+
+struct Asking {
+  Asking() { ++asking_threads; }
+  ~Asking() { --asking_threads; }
+};
 
 // Gives the number that a wait has reached.
 Result<int64_t> ask_launcher(seal::Request request) {
@@ -21,6 +27,7 @@ Result<int64_t> ask_launcher(seal::Request request) {
   if (!variable || !*variable) {
     return fail(PSET_NOT_FOUND, "PSET_KEEP is not set: `pset launch --keep` did not start this");
   }
+  const Asking asking;
   std::error_code missing;
   const std::filesystem::path folder = std::filesystem::weakly_canonical(variable, missing);
   request.rank = static_cast<uint32_t>(std::strtoul(folder.filename().c_str(), nullptr, 10));
@@ -44,6 +51,8 @@ Result<int64_t> ask_launcher(seal::Request request) {
 }
 
 }  // namespace
+
+bool pset::is_asking_launcher() { return asking_threads > 0; }
 
 void pset::settle_last_seal(int64_t timeout_ms) {
   if (has_sealed)

@@ -35,6 +35,7 @@ struct Attachment {
   SubmissionPointer leaving;
   Retries retries;
   std::set<std::string> followed;  // by pset_follow
+  std::set<std::string> chosen;    // the names on which pset_rebuild_any was the last call to meet
   bool checks = false;             // it has called pset_check
   bool told = false;               // the last one said PSET_STATE_CHANGED
   Epoch sought;          // the newest that it has been given by a call that was not casual

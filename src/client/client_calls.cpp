@@ -143,7 +143,9 @@ void Client::begin_meeting(OpenCall& open, const std::string& name) {
   Attendance& attendance = open.attachment->attendance;
   if (attendance.begin_call(name)) {
     open.meeting_name = &name;
+    open.attachment->chosen.erase(name);
     if (auto* rebuild = std::get_if<RebuildCall>(&open.call)) {
+      if (rebuild->prefix) open.attachment->chosen.insert(name);
       const Version alone = attendance.left_alone(name, open.caller, session_.replica.view());
       rebuild->newer_than = std::max(rebuild->newer_than, alone);
     }
@@ -396,6 +398,7 @@ SetPointer Client::look_up_current(Attachment& attachment, std::string_view name
   if (attachment.state == State::kOutside) return nullptr;
   SetPointer set = session_.replica.find(name, version);
   if (!set || attachment.attendance.met_before(set->epoch)) return nullptr;
+  interest_.add(name);
   attachment.marks.give(*set);
   note_rank_in(*set, attachment);
   if (!attachment.relies_on_checks()) attachment.note_sought(set->epoch);

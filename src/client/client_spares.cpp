@@ -59,9 +59,12 @@ std::string find_set(const Session& session, ProcessId process, const RebuildCal
 void Client::choose_set(OpenCall& open, RebuildCall& call) {
   Attendance& attendance = open.attachment->attendance;
   if (open.meeting_name && attendance.find(call.name)) return;
-  // An earlier call may have arrived, and timed out.
+  // An earlier call may have arrived, and timed out, or an offer has. Other calls' visits are
+  // theirs.
   const auto visit = std::ranges::find_if(attendance.visits(), [&](const Visit& one) {
-    return one.set.name.starts_with(*call.prefix) && !attendance.is_called(one.set.name);
+    const std::string& name = one.set.name;
+    return name.starts_with(*call.prefix) && !attendance.is_called(name) &&
+           (open.attachment->chosen.contains(name) || name == attendance.offered());
   });
   std::string name =
       visit != attendance.visits().end() ? visit->set.name : find_set(session_, open.caller, call);

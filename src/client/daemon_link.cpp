@@ -188,7 +188,14 @@ SetPointer DaemonLink::look_up_current(const Member& member, std::string_view na
                                        Version version) {
   const Lock lock(mutex_);
   catch_up();
-  return client_.look_up_current(*member.attachment, name, version);
+  SetPointer set = client_.look_up_current(*member.attachment, name, version);
+  if (client_.has_new_interest()) give_out(read_clock());
+  return set;
+}
+
+bool DaemonLink::has_left(const Member& member) {
+  const Lock lock(mutex_);
+  return member.attachment->state == Attachment::State::kLeft;
 }
 
 pset_state DaemonLink::check(Member& member, const SetName& set, std::atomic<uint64_t>& current_at,

@@ -62,6 +62,7 @@ class DaemonLink {
   [[nodiscard]] bool release_if_stray(Member& member);
   void follow(const Member& member, const std::string& name);
   [[nodiscard]] ProcessId id_of(const Member& member);
+  [[nodiscard]] bool has_left(const Member& member);
   // 0 until the daemon has been heard.
   [[nodiscard]] JobId job() const { return JobId(job_.load()); }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/fresh_name.hpp"
+#include "client/api_keep.hpp"
 #include "client/daemon_link.hpp"
 #include "client/exit_report.hpp"
 #include "client/last_entries.hpp"
@@ -243,7 +244,8 @@ void DaemonLink::show_life(Time now) {
   const Duration elapsed =
       gap > longest_usual_gap() ? beat_interval() / 8 : std::min(gap, beat_interval());
   for (Member* member : manual_) {
-    const bool alive = member->beaten.exchange(false) || member->blocked_calls > 0;
+    const bool alive =
+        member->beaten.exchange(false) || member->blocked_calls > 0 || is_asking_launcher();
     if (alive || elapsed > Duration()) {
       client_.note_silence(*member->attachment, alive ? Duration() : elapsed);
     }

@@ -2,6 +2,9 @@
 
 import ctypes
 import enum
+import threading
+from concurrent.futures import Future
+from typing import Callable
 
 from . import _native
 from .errors import NotFound, TimedOut, require
@@ -14,6 +17,21 @@ class KeepLevel(enum.IntEnum):
 
     IN_MEMORY = 0
     ON_DISK = 1
+
+
+def _wait_aside(call: Callable[[], int]) -> None:
+    """Makes a call that may block for long on another thread, so that signals' handlers run."""
+    outcome: Future[None] = Future()
+
+    def ask() -> None:
+        try:
+            require(call())
+            outcome.set_result(None)
+        except Exception as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=ask, daemon=True).start()
+    outcome.result()
 
 
 def keep(number: int) -> bool:
@@ -35,8 +53,8 @@ def keep_wait(number: int | None, level: KeepLevel, timeout: float | None = None
     """
     reached = ctypes.c_int64()
     try:
-        require(_native.keep_wait(_native.value(number), KeepLevel(level),
-                                  _native.milliseconds(timeout), reached))
+        _wait_aside(lambda: _native.keep_wait(_native.value(number), KeepLevel(level),
+                                              _native.milliseconds(timeout), reached))
     except NotFound:
         return None
     return None if reached.value == _native.NO_VALUE else reached.value
