@@ -5,8 +5,10 @@
 #include <span>
 #include <utility>
 
+#include "derived.hpp"
 #include "generation.hpp"
 #include "internals.hpp"
+#include "polling_for.hpp"
 
 namespace pset::mpi {
 namespace {
@@ -14,6 +16,11 @@ namespace {
 // Open MPI's own call refuses a null handle.
 bool is_in_vain(MPI_Comm comm) {
   return comm != nullptr && comm != MPI_COMM_NULL && is_revoked(comm);
+}
+
+// No rebuild replaces MPI_COMM_SELF or a copy of it, and no peer waits on one.
+bool is_own_for_good(MPI_Comm comm) {
+  return is_alone_in(comm) && !Generation::is_thread_creating() && !owner_of(comm);
 }
 
 template <typename Call>
@@ -65,7 +72,7 @@ int prepare_collective(MPI_Comm comm, MPI_Request* request, Call call) {
 void Collective::note(int error) {
   if (error == MPI_SUCCESS || error_ != MPI_SUCCESS) return;
   error_ = MPIX_ERR_REVOKED;
-  if (comm_ != MPI_COMM_NULL) PMPIX_Comm_revoke(comm_);
+  if (comm_ != MPI_COMM_NULL && !is_own_for_good(comm_)) PMPIX_Comm_revoke(comm_);
   for (MPI_Request request : requests_) {
     if (comm_ == MPI_COMM_NULL && !Generation::is_thread_creating())
       PMPIX_Comm_revoke(fields_of(request).comm);  // a file has a communicator of its own
@@ -193,7 +200,7 @@ PSET_FOLLOW_REDUCTION(Exscan, Iexscan, int)
 // When their send fails, these leave their receive open, or cancel one that they have not begun.
 PSET_FOLLOW_EXCHANGE(Sendrecv, MPI_Status*)
 PSET_FOLLOW_EXCHANGE(Isendrecv, MPI_Request*)
-// These run collectives of their own before they make a communicator.
+// These run collectives of their own as they make a communicator, a window or a file.
 PSET_FOLLOW(Comm_split, (MPI_Comm comm, int color, int key, MPI_Comm* made),
             (comm, color, key, made))
 PSET_FOLLOW(Comm_split_type, (MPI_Comm comm, int type, int key, MPI_Info info, MPI_Comm* made),
@@ -203,4 +210,22 @@ PSET_FOLLOW(Intercomm_merge, (MPI_Comm comm, int high, MPI_Comm* made), (comm, h
 PSET_FOLLOW(Intercomm_create,
             (MPI_Comm comm, int leader, MPI_Comm bridge, int other_leader, int tag, MPI_Comm* made),
             (comm, leader, bridge, other_leader, tag, made))
+PSET_FOLLOW(Cart_sub, (MPI_Comm comm, const int* kept_axes, MPI_Comm* made),
+            (comm, kept_axes, made))
+PSET_FOLLOW(Dist_graph_create,
+            (MPI_Comm comm, int count, const int* nodes, const int* degrees, const int* targets,
+             const int* weights, MPI_Info info, int reorder, MPI_Comm* made),
+            (comm, count, nodes, degrees, targets, weights, info, reorder, made))
+PSET_FOLLOW(Win_allocate,
+            (MPI_Aint size, int unit, MPI_Info info, MPI_Comm comm, void* base, MPI_Win* made),
+            (size, unit, info, comm, base, made))
+PSET_FOLLOW(Win_allocate_shared,
+            (MPI_Aint size, int unit, MPI_Info info, MPI_Comm comm, void* base, MPI_Win* made),
+            (size, unit, info, comm, base, made))
+PSET_FOLLOW(Win_create,
+            (void* base, MPI_Aint size, int unit, MPI_Info info, MPI_Comm comm, MPI_Win* made),
+            (base, size, unit, info, comm, made))
+PSET_FOLLOW(Win_create_dynamic, (MPI_Info info, MPI_Comm comm, MPI_Win* made), (info, comm, made))
+PSET_FOLLOW(File_open, (MPI_Comm comm, const char* name, int mode, MPI_Info info, MPI_File* made),
+            (comm, name, mode, info, made))
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -97,6 +97,13 @@ void some(const int* count, int* handles, int* done, int* indexes, int* statuses
   call.pass_back(*done = completed, indexes);
 }
 
+// Open MPI's own form keeps the handle of a window that was freed with an error.
+void free_window(int* handle, int* error) {
+  MPI_Win window = PMPI_Win_f2c(*handle);
+  *error = PMPI_Win_free(&window);
+  if (window == MPI_WIN_NULL) *handle = PMPI_Win_c2f(MPI_WIN_NULL);
+}
+
 constexpr auto kWaitsome = some<PMPI_Waitsome>;
 constexpr auto kTestsome = some<PMPI_Testsome>;
 
@@ -126,6 +133,7 @@ void prepare_for_fortran() { null_handle = PMPI_Request_c2f(MPI_REQUEST_NULL); }
   PSET_SPELL(name, , parameters, arguments)                          \
   PSET_SPELL(name, _, parameters, arguments)                         \
   PSET_SPELL(name, __, parameters, arguments)
+#define PSET_WITH_2(...) PSET_STAND_IN(__VA_ARGS__, (int* a, int* b), (a, b))
 #define PSET_WITH_3(...) PSET_STAND_IN(__VA_ARGS__, (int* a, int* b, int* c), (a, b, c))
 #define PSET_WITH_4(...) PSET_STAND_IN(__VA_ARGS__, (int* a, int* b, int* c, int* d), (a, b, c, d))
 #define PSET_WITH_5(...) \
@@ -135,6 +143,7 @@ void prepare_for_fortran() { null_handle = PMPI_Request_c2f(MPI_REQUEST_NULL); }
 
 #pragma GCC visibility push(default)
 extern "C" {
+PSET_WITH_2(win_free, free_window)
 PSET_WITH_3(wait, wait)
 PSET_WITH_4(test, test)
 PSET_WITH_5(waitany, waitany)

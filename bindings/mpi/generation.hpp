@@ -15,6 +15,7 @@
 #include "creation.hpp"
 #include "deadline.hpp"
 #include "open_mpi.hpp"
+#include "pset.hpp"
 
 namespace pset::mpi {
 
@@ -25,9 +26,10 @@ class Generation : public std::enable_shared_from_this<Generation> {
   // kFinalized: all members have come, but one of them has run MPI_Finalize's callbacks.
   enum class Phase { kCreating, kReady, kFinalized, kFailed, kRevoked };
 
-  // Takes the name of the set that has met, and its members' ranks in MPI_COMM_WORLD.
-  Generation(std::string whole, std::vector<int> members)
-      : whole_(std::move(whole)), members_(std::move(members)) {
+  // Takes the name of the set that has met, and its members' ranks in MPI_COMM_WORLD. The process
+  // must last until release().
+  Generation(Process& process, std::string whole, std::vector<int> members)
+      : process_(process), whole_(std::move(whole)), members_(std::move(members)) {
     ++unrevoked_;
   }
 
@@ -55,6 +57,9 @@ class Generation : public std::enable_shared_from_this<Generation> {
   }
   // The job has ended, or this process is out of it.
   void mark_as_last() { is_last_ = true; }
+  // Whether the program is past its work on this generation: it has gone on to a rebuild, closed
+  // its handle or left, or the job has ended with 0. This may wait for the daemon's answer.
+  bool is_work_over();
   // Whether it is revoked, and the other members wait for this process to come to a rebuild. That
   // takes the daemon's word, for which the watcher asks only once this has been called.
   bool is_rebuild_due() {
@@ -95,6 +100,7 @@ class Generation : public std::enable_shared_from_this<Generation> {
 
   static inline std::atomic<int> unrevoked_ = 0;
 
+  Process& process_;
   const std::string whole_;
   std::atomic<bool> is_released_ = false;
   std::atomic<bool> is_last_ = false;

@@ -1,5 +1,6 @@
 #include "sigterm.hpp"
 
+#include <dlfcn.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -21,13 +22,15 @@ RankEntry* entry = nullptr;
 pid_t rank_pid = 0;  // a child after fork is no member
 std::atomic<Clock::time_point> terminated_at = kNotYet;
 std::atomic<int> duties = 0;
+// The preloaded library sets this, whoever handles the signal. Null without that library.
+const std::atomic<bool>* was_signalled = nullptr;
 
 bool is_terminated() { return terminated_at.load() != kNotYet; }
 
 // A scheduler may signal the launcher last. If it gets no signal, this death is a crash.
-bool may_die() {
+bool may_die(Clock::time_point signalled_at = terminated_at) {
   if (!board->is_leaving)
-    return Clock::now() - terminated_at.load() >= Timeout(board->signal_spread_ms.load());
+    return Clock::now() - signalled_at >= Timeout(board->signal_spread_ms.load());
   entry->is_done = true;
   return board->may_go;
 }
@@ -61,9 +64,10 @@ void on_sigterm(int /*signal*/) {
 void stay_at_exit() {
   if (::getpid() != rank_pid) return;
   if (is_terminated()) return await_death();
-  if (!board->is_leaving) return;
+  if (!board->is_leaving && (was_signalled == nullptr || !*was_signalled)) return;
   std::fflush(nullptr);
-  while (!may_die()) ::poll(nullptr, 0, kLookIntervalMs);
+  const Clock::time_point began = Clock::now();
+  while (!may_die(began)) ::poll(nullptr, 0, kLookIntervalMs);
 }
 
 }  // namespace
@@ -72,6 +76,9 @@ void put_off_death(RankBoard& shared, RankEntry& own) {
   board = &shared;
   entry = &own;
   rank_pid = ::getpid();
+  using Follow = const std::atomic<bool>*();
+  if (void* const follow = ::dlsym(RTLD_DEFAULT, "pset_follow_sigterm"))
+    was_signalled = reinterpret_cast<Follow*>(follow)();
   std::atexit(stay_at_exit);
   if (current_handler() == SIG_DFL) std::signal(SIGTERM, on_sigterm);
 }

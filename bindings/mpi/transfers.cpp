@@ -232,8 +232,8 @@ int mca_pml_ob1_recv(void* buffer, size_t count, MPI_Datatype type, int from, in
   MPI_Request request = MPI_REQUEST_NULL;
   const int error =
       finish(mca_pml_ob1_irecv(buffer, count, type, from, tag, comm, &request), &request, status);
-  // MPI_Dist_graph_create ignores errors, and receives until it has its edges. With these it goes
-  // on to its next step, which fails as well.
+  // MPI_Dist_graph_create ignores errors, and receives until it has its edges. With these it comes
+  // to its end, where its Collective fails it.
   if (error != MPI_SUCCESS && tag < MPI_ANY_TAG && from == MPI_ANY_SOURCE &&
       status != MPI_STATUS_IGNORE) {
     PMPI_Status_set_elements(status, type, static_cast<int>(count));

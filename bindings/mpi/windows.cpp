@@ -94,6 +94,7 @@ std::atomic<bool> has_channels = false;
 thread_local std::shared_ptr<Window> being_made;
 thread_local bool lacks_segment = false;
 thread_local Window* awaited = nullptr;
+thread_local bool was_freed_alone = false;  // by the MPI_Win_free that this thread is in
 
 struct WaitInVain {};
 
@@ -248,8 +249,26 @@ int outwait_transfers(MPI_Win handle, int error) {
 bool agree_to_free(Window& window) {
   while (window.open_transfers > 0 && !window.is_revoked()) opal_progress();
   if (window.is_revoked()) return false;
+  if (window.comm == MPI_COMM_NULL) return true;  // it has only this rank
   PMPI_Comm_set_errhandler(window.comm, MPI_ERRORS_RETURN);
   return PMPI_Barrier(window.comm) == MPI_SUCCESS;
+}
+
+// Its peers' transfers may be missing from its memory, which the program must not take for whole.
+// A program that clears up after an error is not ended for that, though.
+void fail_free(MPI_Win handle) {
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  PMPI_Win_get_errhandler(handle, &handler);
+  const bool is_fatal = handler == MPI_ERRORS_ARE_FATAL || handler == MPI_ERRORS_ABORT;
+  PMPI_Errhandler_free(&handler);
+  if (!is_fatal) PMPI_Win_call_errhandler(handle, MPIX_ERR_REVOKED);
+  was_freed_alone = true;
+}
+
+// An error from within Open MPI's call would leave the program with the handle.
+int free_window(MPI_Win* handle, decltype(&MPI_Win_free) free) {
+  const int error = free(handle);
+  return std::exchange(was_freed_alone, false) ? MPIX_ERR_REVOKED : error;
 }
 
 int free_now(MPI_Win handle) {
@@ -353,16 +372,33 @@ int ompi_comm_dup(MPI_Comm comm, MPI_Comm* copy) {
 }
 
 int ompi_win_free(MPI_Win handle) {
-  {
-    const std::scoped_lock lock(mutex);
+  std::shared_ptr<Window> window = window_of(handle);
+  if (!window) window = direct_window_of(handle);
+  if (!window || window->is_retired) return free_now(handle);
+  const bool is_agreed = agree_to_free(*window);
+  if (!is_agreed && !window->generation->is_work_over()) fail_free(handle);
+  std::unique_lock lock(mutex);
+  if (is_agreed || window->is_direct) {
     direct_windows.erase(handle);
+    lock.unlock();
+    return free_now(handle);
   }
-  const std::shared_ptr<Window> window = window_of(handle);
-  if (!window || window->is_retired || agree_to_free(*window)) return free_now(handle);
-  const std::scoped_lock lock(mutex);
   freed_early.push_back(handle);
   return MPI_SUCCESS;
 }
+
+// C calls the first name and Fortran the second. A profiling tool's own first one is still reached.
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+[[gnu::weak]] int MPI_Win_free(MPI_Win* handle) {
+  static const auto free = original(MPI_Win_free, __func__);
+  return free_window(handle, free);
+}
+
+[[gnu::weak]] int PMPI_Win_free(MPI_Win* handle) {
+  static const auto free = original(PMPI_Win_free, __func__);
+  return free_window(handle, free);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
 int opal_btl_base_am_rdma_create(void* transport, uint32_t flags, bool lacks_keys, char** channel) {
   static const auto create = original(opal_btl_base_am_rdma_create, __func__);

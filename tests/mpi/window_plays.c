@@ -50,6 +50,30 @@ static void tidy_up_shared_window(void) {
                    MPI_Win_free(&window));
 }
 
+/* Rank 1 never comes to free the window, and so may have had more to put. */
+static void free_without_a_peer(void) {
+  MPI_Win window = MPI_WIN_NULL;
+  void* base = NULL;
+  MPI_Win_allocate(8, 1, MPI_INFO_NULL, comms[0], (void*)&base, &window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (rank != 1) {
+    EXPECT_TO(1, MPI_Win_free(&window));
+    expect(window == MPI_WIN_NULL, "the handle stays");
+  }
+  rebuild();
+}
+
+static void free_when_finished(const char* way) {
+  MPI_Win window = MPI_WIN_NULL;
+  void* base = NULL;
+  MPI_Win_allocate(8, 1, MPI_INFO_NULL, comms[0], (void*)&base, &window);
+  pset_meet(me, whole, 0, PSET_FOREVER, NULL);
+  if (strcmp(way, "leave") == 0) pset_leave(me, PSET_FOREVER);
+  if (strcmp(way, "end") == 0 && rank == 1) pset_end(me, 0, "done", PSET_FOREVER);
+  while (MPI_Barrier(comms[0]) == MPI_SUCCESS) continue;
+  EXPECT_TO(0, MPI_Win_free(&window));
+}
+
 static void await_lock_of_a_leaver(void) {
   MPI_Win window = MPI_WIN_NULL;
   void* base = NULL;
@@ -386,6 +410,8 @@ static void perform(const char* play) {
   if (strncmp(play, "after_", 6) == 0) use_old_windows(play + 6);
   if (strcmp(play, "leavers_lock") == 0) await_lock_of_a_leaver();
   if (strcmp(play, "spin_across_the_end") == 0) spin_across_the_end();
+  if (strcmp(play, "free_alone") == 0) free_without_a_peer();
+  if (strncmp(play, "free_at_", 8) == 0) free_when_finished(play + 8);
   if (strcmp(play, "tidy_up") == 0) tidy_up_shared_window();
   if (strcmp(play, "contended_lock") == 0 && pset_set_version(whole) == 1) contended_lock();
   if (strcmp(play, "slow_transfer") == 0) slow_transfer();

@@ -120,7 +120,9 @@ void hold(Context& context, void* transport, const Delivery& delivery) {
   const std::span segments(delivery.segments, delivery.count);
   size_t length = 0;
   for (const Segment& segment : segments) length += segment.length;
-  auto* const early = allocate<EarlyMessage>(length);
+  // ob1 writes into the header that would follow the id's, even if the message ends before that.
+  constexpr size_t kLongestHeaderBytes = 128;
+  auto* const early = allocate<EarlyMessage>(length + kLongestHeaderBytes);
   *early = {nullptr, transport, delivery, {reinterpret_cast<char*>(early + 1), 0}};
   early->delivery.segments = &early->whole;
   early->delivery.count = 1;

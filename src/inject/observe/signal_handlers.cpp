@@ -102,7 +102,7 @@ const sigset_t* awaited(const sigset_t* signals) {
 }
 
 sighandler_t set_handler(decltype(&::signal) next, int number, sighandler_t handler) {
-  if (!is_tasks_stop(number))
+  if (!is_followed_stop(number))
     return set_and_tell(number, handler, [&] { return next(number, handler); });
   struct sigaction old {};
   struct sigaction action {};
@@ -122,9 +122,18 @@ int taken(int signal, const siginfo_t& found, siginfo_t* info) {
 
 }  // namespace
 
+// For the MPI library. The flag tells whether this process has taken SIGTERM.
+PSET_EXPORTED const std::atomic<bool>* pset_follow_sigterm() {
+  const std::atomic<bool>& was_stopped = follow_stops();
+  struct sigaction action {};
+  if (is_followed_stop(SIGTERM) && next_sigaction()(SIGTERM, nullptr, &action) == 0)
+    set_stop_action(next_sigaction(), &action, nullptr);
+  return &was_stopped;
+}
+
 PSET_EXPORTED int sigaction(int number, const struct sigaction* action,
                             struct sigaction* old) noexcept {
-  if (is_tasks_stop(number)) return set_stop_action(next_sigaction(), action, old);
+  if (is_followed_stop(number)) return set_stop_action(next_sigaction(), action, old);
   return set_and_tell(number, action ? action->sa_handler : SIG_DFL,
                       [&] { return next_sigaction()(number, action, old); });
 }

@@ -14,6 +14,8 @@ using Handler = void (*)(int, siginfo_t*, void*);
 
 std::atomic<Handler> programs_handler;
 int programs_flags = 0;
+std::atomic<bool> are_stops_followed;
+std::atomic<bool> was_stopped;
 std::atomic<dev_t> signalfd_device;  // 0 until one takes the signal
 
 // The kernel, too, gives all three arguments to a handler that takes one.
@@ -29,13 +31,23 @@ void on_stop(int signal, siginfo_t* info, void* context) {
     tell(Report::Kind::kToldToStop, SIGTERM);
 }
 
-}  // namespace
-
 bool is_tasks_stop(int signal) {
   return signal == SIGTERM && launcher().world_size == 0 && has_glibc();
 }
 
+}  // namespace
+
+bool is_followed_stop(int signal) {
+  return is_tasks_stop(signal) || (signal == SIGTERM && are_stops_followed && has_glibc());
+}
+
+const std::atomic<bool>& follow_stops() {
+  are_stops_followed = true;
+  return was_stopped;
+}
+
 void tell_if_stopped(int signal, const siginfo_t* info) {
+  if (signal == SIGTERM) was_stopped = true;
   if (is_tasks_stop(signal) && info->si_pid != ::getpid()) tell(Report::Kind::kToldToStop, signal);
 }
 

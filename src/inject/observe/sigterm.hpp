@@ -1,12 +1,17 @@
 // A task's program that exits with 0 because of SIGTERM has not finished, and only the program sees
-// a signal that is sent to it alone. So there our handler stands in front of the program's.
+// a signal that is sent to it alone. So there our handler stands in front of the program's. It does
+// too for the MPI library, which must know whether an exit answers that signal.
 #pragma once
 
+#include <atomic>
 #include <csignal>
 
 namespace pset::mend {
 
-[[nodiscard]] bool is_tasks_stop(int signal);
+// Whether our handler stands in front of the program's for that signal.
+[[nodiscard]] bool is_followed_stop(int signal);
+// Makes it do so from now on. The flag is set once the process has taken the signal.
+const std::atomic<bool>& follow_stops();
 // Tells the supervisor of a signal that this process has taken, if it is that one and another
 // process has sent it.
 void tell_if_stopped(int signal, const siginfo_t* info);

@@ -227,6 +227,16 @@ def test_a_shared_window_can_be_closed_after_the_revocation():
     play_on_window("tidy_up", slots=6)
 
 
+@pytest.mark.parametrize("slots", [2, 6])
+def test_a_window_that_is_freed_without_a_peer_gives_an_error_and_ends_nobody(slots):
+    play_on_window("free_alone", slots)
+
+
+@pytest.mark.parametrize("way", ["leave", "end"])
+def test_a_program_that_has_finished_frees_its_windows_without_an_error(way):
+    play_on_window(f"free_at_{way}", slots=2)
+
+
 def test_a_death_interrupts_a_long_wait_for_a_windows_lock(monkeypatch):
     monkeypatch.setenv("OMPI_MCA_osc_rdma_buffer_size", "256")  # so that it is soon full
     play_on_window("contended_lock", slots=2)

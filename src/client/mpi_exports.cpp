@@ -1,4 +1,4 @@
-// The MPI library's way to the lease. It is no part of the public API.
+// What libpset has for the MPI library alone. It is no part of the public API.
 #include <cstdlib>
 
 #include "client/handles.hpp"
@@ -18,4 +18,9 @@ extern "C" [[gnu::visibility("default")]] int64_t pset_ousted_run_for_ms(pset_pr
     const auto left = lease.clear_at.time_since_epoch() - steady_clock::now().time_since_epoch();
     return std::max<int64_t>(ceil<milliseconds>(left).count(), 0);
   });
+}
+
+// The public calls don't tell a process that has left from one that was evicted.
+extern "C" [[gnu::visibility("default")]] bool pset_has_left(pset_process* process) {
+  return pset::guarded_or(false, [&] { return process->link->has_left(*process->member); });
 }
