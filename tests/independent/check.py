@@ -35,7 +35,8 @@ PROMISES: dict[str, Callable[[Record], versions.Verdicts]] = {check.__name__: ch
     history.log_tells_every_version, history.log_stays_small,
     history.repeats_outlive_compaction, rosters.roster_never_shrinks,
     rosters.only_the_long_silent_expire, rosters.dead_seats_go, rosters.quorum_holds,
-    rosters.expired_nodes_return, rosters.retired_nodes_stay_out)}
+    rosters.expired_nodes_return, rosters.retired_nodes_stay_out, lives.late_members_go,
+    worlds.fenced_first, worlds.only_the_lost_are_fenced)}
 
 
 def report(record: Record) -> bool:

@@ -13,6 +13,7 @@ waiter    blocks in pset_wait and pset_rebuild, and exits when both say that the
 ender     ends the job, and exits
 
 SIGUSR1 makes a member or scribe stop writing and asking for 'latest'; SIGUSR2 makes it go on.
+Between those signals a looper hangs on its way to a rebuild, while its heartbeat goes on.
 SIGHUP makes a member leave after its next meeting, and rejoin.
 """
 import argparse
@@ -56,6 +57,10 @@ class Member:
     def rest(self, scale: float) -> None:
         time.sleep(self.random.expovariate(1 / (self.pause * scale)))
         self.loud.wait()
+
+    def hush(self) -> None:
+        self.loud.clear()
+        self.session.note_hush()
 
     def ask_latest(self) -> None:
         self.rest(2)
@@ -181,6 +186,7 @@ class Member:
 
     def loop_once(self) -> None:
         """The README's loop. Where that would end, this begins it again. Most bring no value."""
+        self.loud.wait()
         met = Result()
         has_value = self.random.random() < 0.15 and not self.session.has_offered
         value = self.random.getrandbits(48) if has_value else NO_VALUE
@@ -354,7 +360,7 @@ def main() -> int:
         run_once(session, options)
         return 0
     member = Member(session, f"{options.seed} {options.rank}", options.pause)
-    signal.signal(signal.SIGUSR1, lambda *_: member.loud.clear())
+    signal.signal(signal.SIGUSR1, lambda *_: member.hush())
     signal.signal(signal.SIGUSR2, lambda *_: member.loud.set())
     signal.signal(signal.SIGHUP, lambda *_: member.leaving.set())
     launch = OTHER_LAUNCH if options.role in ("listener", "stepper") else 0

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shlex
 import signal
 import socket
 import subprocess
@@ -16,7 +17,7 @@ from typing import Any, Callable, Iterable, Literal
 
 from cables import drop_packets
 from disks import Disk, flagged
-from record import Writer
+from record import MEETING_LIMIT, Writer
 
 HERE = Path(__file__).resolve().parent
 PATIENCE = 60
@@ -54,6 +55,7 @@ class Client:
     node: int
     rank: int
     process: subprocess.Popen[bytes]
+    has_offer: bool
 
 
 def address(node: int) -> str:
@@ -85,6 +87,8 @@ class Cluster:
         self.clients: list[Client] = []
         self.surprises: list[str] = []  # exits that nobody asked for
         self.share_offering = 0.0  # of the loopers
+        self.has_meeting_limit = False
+        self.has_fence = False
         self._first = set(self.roster)
         self._started: set[int] = set()
         self._ranks = 0
@@ -106,7 +110,8 @@ class Cluster:
         nodes = len(self.roster)
         members = max(4, nodes if self.load == "loop" else min(8, nodes), nodes // 25)
         ranks = SLOTS * (nodes - SPARE_NODES) if self.load == "launch" else members
-        (self.folder / "layout.toml").write_text(layout(ranks))
+        limit = f'meeting_limit = "{MEETING_LIMIT}s"' if self.has_meeting_limit else ""
+        (self.folder / "layout.toml").write_text(limit + layout(ranks))
         delay = ["--retire-after", f"{retire_after}s"] if retire_after else []
         if has_cables:  # they bring ARP to loopback addresses
             delay += ["--arp-wait", "1100ms"]
@@ -173,13 +178,14 @@ class Cluster:
         if role == "member" and self.random.random() < self.share_offering:
             command.append("--offer")
         if role == "member" and program == "launcher":
+            fence = shlex.join([sys.executable, str(HERE / "fence.py"), str(self.records)])
             command = [self.build / "bin/pset", "launch", "--dir", self.directory(node), "--slots",
-                       str(SLOTS), "--", self.folder / "rank", self.build / "bin/pset",
-                       self.records, str(node), name]
+                       str(SLOTS), *(["--fence-command", fence] if self.has_fence else []), "--",
+                       self.folder / "rank", self.build / "bin/pset", self.records, str(node), name]
         with (self.folder / "clients.log").open("a") as log:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stderr=log,
                                        env=os.environ | variables)
-        self.clients.append(Client(name, role, node, rank, process))
+        self.clients.append(Client(name, role, node, rank, process, "--offer" in command))
         return self.clients[-1]
 
     def kill_clients(self, clients: list[Client]) -> None:

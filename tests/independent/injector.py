@@ -58,11 +58,11 @@ class Injector:
                 if working and time.monotonic() > since + 1.7:
                     return
                 if not working and time.monotonic() > since + 1:
-                    self._refill_worn_ranks()
+                    self.refill_worn_ranks()
                 time.sleep(0.1)
             found["name"] = self.cluster.pset(self.cluster.roster[0], "status").stdout
 
-    def _refill_worn_ranks(self) -> None:
+    def refill_worn_ranks(self) -> None:
         """By the manual, a rank that has crashed five times waits for minutes, or an operator."""
         for vacancy in self.cluster.status(self.cluster.roster[0]).get("vacancies", []):
             if "crashed too often" in vacancy["why"]:

@@ -6,7 +6,7 @@ from itertools import accumulate
 from typing import Iterator
 
 from partitions import LEARNING_LIMIT
-from record import TOKEN_PREFIX, Call, Record, Span
+from record import MEETING_LIMIT, TOKEN_PREFIX, Call, Record, Span
 from rosters import BEAT
 from versions import Verdicts
 
@@ -107,7 +107,7 @@ def _faults(record: Record) -> dict[str | int, list[Span]]:
     holds = record.during("held")
     faults: dict[str | int, list[Span]] = defaultdict(list)
     for span in record.during("killed", "declared", "accused", "suspended", "frozen", "stall",
-                              "cut_off", "down"):
+                              "cut_off", "down", "hung"):
         if span.kind in ("killed", "declared", "accused") or not any(
                 hold.start <= span.start and span.end <= hold.end for hold in holds):
             for who in span.clients:
@@ -118,7 +118,7 @@ def _faults(record: Record) -> dict[str | int, list[Span]]:
 
 
 def _deserved(faults: dict[str | int, list[Span]], life: Life) -> bool:
-    """Death, `pset dead`, or a long enough silence."""
+    """Death, `pset dead`, or a long enough silence or absence from a meeting."""
     own = faults[life.entry.client]
     pauses = [span for span in own if span.kind == "suspended"]  # it notes these as stalls too
     own = [span for span in own if span.kind != "stall"
@@ -128,6 +128,7 @@ def _deserved(faults: dict[str | int, list[Span]], life: Life) -> bool:
         *(Span("dead", span.start, NEVER) for span in own if span.kind == "killed"),
         *(span for span in daemons if span.kind in ("declared", "accused")),
         *_lasting([s for s in own if s.kind in ("frozen", "stall")], PROCESS_TIMEOUT / 2),
+        *_lasting([s for s in own if s.kind == "hung"], MEETING_LIMIT),
         *_lasting([s for s in daemons if s.kind == "frozen"], PROCESS_TIMEOUT - BEAT),
         *_lasting([s for s in daemons if s.kind in ("cut_off", "down")], RIDE_THROUGH)]
     return any(map(life.overlaps, causes))
@@ -138,6 +139,16 @@ def no_false_eviction(record: Record) -> Verdicts:
     for life in _lives(record):
         if life.out:
             yield None if _deserved(faults, life) else str(life)
+
+
+def late_members_go(record: Record) -> Verdicts:
+    """A member that hangs loses its rank, but only after the whole `meeting_limit`.
+
+    The span begins before the meeting's first arrival or the hold's release, and ends when the rank
+    is seen to be lost."""
+    for span in record.during("hung"):
+        yield f"{span.clients[0]} kept its rank: {span.name}" if span.name else None
+        yield f"evicted too soon: {span}" if span.end - span.start < MEETING_LIMIT else None
 
 
 def outlives_restart(record: Record) -> Verdicts:

@@ -4,9 +4,10 @@ import signal
 import subprocess
 import time
 
-from cluster import address, node_of, until
+from cluster import address, holds_within, node_of, until
 from disks import ROOM, read
 from injector import FULL_CALM, Injector
+from record import MEETING_LIMIT, lines
 
 
 def hiccups(job: Injector) -> None:
@@ -145,7 +146,7 @@ def lose_a_node(job: Injector) -> None:
     job.cluster.settle()
     nodes = [node_of(job.random.choice(job.cluster.ranks("coupled"))["host"])]
     launchers = [client for client in job.clients_on(nodes) if client.role == "member"]
-    with job.span("node_lost", size=len(job.cluster.roster)), job.down(nodes):
+    with job.span("node_lost", nodes=nodes, size=len(job.cluster.roster)), job.down(nodes):
         job.isolate(nodes)
         job.cluster.kill_clients(launchers)
         job.await_work()
@@ -153,6 +154,50 @@ def lose_a_node(job: Injector) -> None:
     job.cluster.start_client("member", nodes[0])
 
 
+def hang_a_member(job: Injector) -> None:
+    """Another member dies, and this one never comes to the meeting."""
+    _hang(job, seconds_held=0)
+
+
+def hang_under_a_hold(job: Injector) -> None:
+    """The same, but the hold outlasts the limit, which must begin again at the release."""
+    _hang(job, seconds_held=MEETING_LIMIT + 1)
+
+
+def _hang(job: Injector, seconds_held: float) -> None:
+    job.cluster.settle()
+    held = job.held_ranks()
+    awaited = [(rank, client) for rank, client in held if not client.has_offer]
+    if not awaited:
+        return
+    rank, late = job.random.choice(awaited)
+    victim = job.random.choice([client for _, client in held if client is not late])
+
+    def is_out() -> bool:
+        job.refill_worn_ranks()  # nobody is evicted from a set with a vacancy
+        return all(one["process"] != rank["process"] for one in job.cluster.ranks("coupled"))
+
+    def count_hushes() -> int:
+        return len(list(lines(job.cluster.records / f"{late.name}.jsonl", '"hushed"')))
+
+    before = count_hushes()
+    late.process.send_signal(signal.SIGUSR1)
+    until(lambda: count_hushes() > before, f"{late.name} to hang")
+    if seconds_held:
+        job.cluster.operate("hold")
+        job.replace_clients([victim])
+        time.sleep(seconds_held)
+    with job.span("hung", clients=[late.name]) as found:
+        if seconds_held:
+            job.cluster.operate("release")
+        else:
+            job.replace_clients([victim])
+        if not holds_within(MEETING_LIMIT + FULL_CALM, is_out, every=0.2):
+            found["name"] = job.cluster.pset(late.node, "status").stdout
+    late.process.send_signal(signal.SIGUSR2)
+
+
 EPISODES = [hiccups, brief_outages, pause_daemons, pause_nodes, suspend_the_job, packet_loss,
             full_disks, deleted_logs, declare_dead, another_job_on_a_node, carrier_flaps]
 UNDER_THE_LAUNCHER = [kill_a_rank, lose_a_node]
+WITH_A_MEETING_LIMIT = [hang_a_member, hang_under_a_hold]

@@ -14,6 +14,7 @@ TOKEN_PREFIX = "tok."  # and 12 hex digits; disk.c looks for these
 BALLAST_PREFIX = "_"  # of the sets that only fill the log, and are not recorded
 SET_LINE = '{"kind":"set","key":'
 STEPS = (0.1, 1, 5, 30)  # in seconds, of the steppers by their ranks
+MEETING_LIMIT = 3  # in seconds, and above the longest freeze that must evict nobody
 WAITING_ROLES = ("member", "listener")  # these wait for every view
 
 

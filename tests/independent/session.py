@@ -75,6 +75,9 @@ class Session:
             self._note(next(self._numbers), call)
         return call.status == "UNCHANGED"
 
+    def note_hush(self) -> None:
+        self._writer.note("hushed", start=self.now(), end=self.now(), clients=[self._name])
+
     def watch_for_stalls(self) -> None:
         """Notes when this process could not run, so that a busy machine isn't blamed on pset."""
         before, queued_before = self.now(), _longest_queued({})[1]

@@ -1,6 +1,7 @@
 """Promises about the worlds that `pset launch` starts."""
 from itertools import combinations, pairwise
 
+from partitions import LEARNING_LIMIT
 from record import Call, Record
 from versions import Verdicts
 
@@ -55,3 +56,27 @@ def whole_nodes(record: Record) -> Verdicts:
                 parted = [group for group in _groups(older)
                           if not any(group <= now for now in groups)]
                 yield f"ranks {parted} were parted in {newer[0]}" if parted else None
+
+
+def fenced_first(record: Record) -> Verdicts:
+    """While a node that had ranks is dark, none starts until a command has fenced that node."""
+    if not record.during("has_fence"):
+        return
+    for loss in record.during("node_lost"):
+        fenced_at = min((fence.end for fence in record.during("fenced")
+                         if loss.start < fence.start and set(loss.nodes) <= set(fence.nodes)),
+                        default=loss.end)
+        for call in record.ops("world"):
+            if loss.start < call.start < loss.end:
+                is_early = call.start + record.skew < fenced_at
+                yield f"{call} began before node {loss.nodes} was fenced" if is_early else None
+
+
+def only_the_lost_are_fenced(record: Record) -> Verdicts:
+    """A crash or freeze of a rank or a launcher fences nothing, nor does another node's loss."""
+    silences = record.during("down", "cut_off", "frozen", "declared", "accused")
+    for fence in record.during("fenced"):
+        for node in fence.nodes:
+            was_lost = any(span.start < fence.start < span.end + LEARNING_LIMIT
+                           for span in silences if node in span.nodes)
+            yield None if was_lost else f"node {node} was sound: {fence}"

@@ -25,6 +25,22 @@ def evicted_for_the_daemon_before(record: Record) -> None:
     add_eviction(record, ("down", -2, -0.1), attached=-1)
 
 
+@breaks("no_false_eviction", "hung")
+def evicted_for_a_short_hang(record: Record) -> None:
+    add_eviction(record, ("hung", 0, 2.9))
+
+
+@breaks("late_members_go", "hung")
+def a_hung_member_stays(record: Record) -> None:
+    record.during("hung")[0].name = "the meeting still waits for it"
+
+
+@breaks("late_members_go", "hung")
+def evicted_before_the_limit(record: Record) -> None:
+    hang = record.during("hung")[0]
+    hang.end = hang.start + 2.9
+
+
 @breaks("no_false_eviction")
 def evicted_under_hold(record: Record) -> None:
     add_eviction(record, ("held", 0, 5), ("cut_off", 1, 4))

@@ -148,3 +148,25 @@ def latest_denies_the_check(record: Record) -> None:
 def stopped_for_nothing(record: Record) -> None:
     for call in record.ops("check"):
         call.args["version"] += 10**6
+
+
+@breaks("fenced_first", "has_fence", "node_lost")
+def ranks_start_amid_the_fence(record: Record) -> None:
+    for fence in record.during("fenced"):
+        fence.end = after_all_else(record)
+
+
+@breaks("fenced_first", "has_fence", "node_lost")
+def the_lost_node_is_left_out(record: Record) -> None:
+    for fence in record.during("fenced"):
+        fence.nodes = []
+
+
+@breaks("only_the_lost_are_fenced", "fenced")
+def a_sound_node_is_fenced_too(record: Record) -> None:
+    record.during("fenced")[0].nodes.append(10**6)
+
+
+@breaks("only_the_lost_are_fenced", "fenced")
+def fenced_long_after_its_return(record: Record) -> None:
+    record.during("fenced")[0].start = after_all_else(record)
