@@ -1,38 +1,64 @@
-/* A model for ./flush-chains that only seals. Its result depends on every rank's every step,
- * and on which member of an ensemble it is.
+/* The model of ./flush-chains. It seals every step, and its result depends on every rank's every
+ * step and on its world's name. chains/history.py describes the records that it appends to `story`.
  *
- *   chained STEPS
+ *   chained dies|saves|slow|hangs
  *
- * Rank 0 appends what happens to the file `story`. While there is a file `slow`, the model stays
- * short of its last steps. A file `nan` spoils the state, which the model notices two steps later.
+ * The argument says what it does at SIGTERM. To save is to seal and exit with 75, which it also
+ * does at SIGUSR1. If it is slow or hangs, only its last rank does so. These files steer it:
+ *
+ *   finish    it reports its result, and exits
+ *   writing   its last rank does not exit yet
+ *   nan       its state is spoiled, which it notices two steps later
+ *   skip      its first rank leaves out one seal
+ *
  * With -DIN_PLACE it uses the MPI library. */
+#include <fcntl.h>
 #include <inttypes.h>
 #include <mpi.h>
 #include <pset.h>
 #include <setjmp.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
+#include <time.h>
 #include <unistd.h>
 #ifdef IN_PLACE
 #include <pset_mpi.h>
 #endif
 
-enum { WORDS = 4096, LAST_STEPS = 3 };
+enum { WORDS = 32768, STEP_US = 100000, SLOW_S = 3, REQUEUE = 75 };
+
+/* Ranks add up their orders, so each order has eight bits. */
+enum { TERMINATED = 1, WARNED = 1 << 8, FINISH = 1 << 16, SPOIL = 1 << 24, COUNT = 255 };
 
 static struct {
   int64_t step;
   int64_t spoiled_at; /* 0 while it is sound */
-  uint64_t words[WORDS];
+  uint64_t value;
+  uint64_t ballast[WORDS]; /* follows from the value */
 } state;
 static jmp_buf rebuild;
 static MPI_Comm world;
-static int rank;
+static int rank, size;
+static uint64_t stamp;
+static const char* at_sigterm;
+static volatile sig_atomic_t is_terminated, is_warned;
 
 static void tell(const char* what, int64_t number) {
-  FILE* story = rank == 0 ? fopen("story", "a") : NULL;
-  if (!story) return;
-  fprintf(story, "%s %" PRId64 "\n", what, number);
-  fclose(story);
+  struct timespec now;
+  char host[64] = "";
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  gethostname(host, sizeof host - 1);
+  const int story = open("story", O_WRONLY | O_APPEND);
+  dprintf(story, "%ld.%09ld %" PRIx64 " %s %d %s %" PRId64 "\n", now.tv_sec, now.tv_nsec, stamp,
+          host, rank, what, number);
+  close(story);
+}
+
+static const char* variable(const char* name, const char* otherwise) {
+  const char* value = getenv(name);
+  return value ? value : otherwise;
 }
 
 static FILE* open_kept(const char* name, const char* mode) {
@@ -44,68 +70,104 @@ static FILE* open_kept(const char* name, const char* mode) {
 /* It sleeps, since there may be far fewer cores than ranks. */
 static uint64_t sum(uint64_t own) {
   MPI_Request request;
+  int done = 0;
   int error = MPI_Iallreduce(MPI_IN_PLACE, &own, 1, MPI_UINT64_T, MPI_SUM, world, &request);
-  for (int done = 0; !error && !done; usleep(500))
-    error = MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+  while (!error && !(error = MPI_Test(&request, &done, MPI_STATUS_IGNORE)) && !done) usleep(2000);
   if (error) longjmp(rebuild, 1);
   return own;
 }
 
+static int has_read(int64_t kept) {
+  FILE* file = open_kept("last/state", "r");
+  int is_whole = file && fread(&state, sizeof state, 1, file) == 1 && state.step == kept;
+  if (file) fclose(file);
+  for (int at = 0; at < WORDS; ++at) is_whole &= state.ballast[at] == state.value + at;
+  return is_whole;
+}
+
 static void begin(int64_t kept) {
   MPI_Comm_rank(world, &rank);
+  MPI_Comm_size(world, &size);
+  tell("starts", strtoll(variable("PSET_REJECTED", "0"), NULL, 10));
   state.step = state.spoiled_at = 0;
-  const char* copy = getenv("PSET_WORLD_COPY");
-  const uint64_t salt = copy ? strtoull(copy, NULL, 10) << 32 : 0;
-  for (int at = 0; at < WORDS; ++at) state.words[at] = salt + (uint64_t)rank * WORDS + at;
-  FILE* file = kept ? open_kept("last/state", "r") : NULL;
+  state.value = rank;
+  for (const char* name = variable("PSET_SET", "coupled"); *name; ++name)
+    state.value = state.value * 257 + *name;
   /* The files of a world that is over may go at any time, and then this sum fails. */
-  const int is_whole = !kept || (file && fread(&state, sizeof state, 1, file) == 1);
-  if (file) fclose(file);
-  tell(sum(!is_whole || state.step != kept) ? "WRONG" : "begins", kept);
+  tell(sum(kept && !has_read(kept)) ? "misreads" : "begins", kept);
 }
 
 static void advance(void) {
-  const uint64_t mixed = sum(state.words[state.step % WORDS]);
-  for (int at = 0; at < WORDS; ++at)
-    state.words[at] = (state.words[at] ^ state.words[at] >> 29) * 0x9e3779b97f4a7c15 + mixed;
+  state.value = (state.value ^ state.value >> 29) * 0x9e3779b97f4a7c15 + sum(state.value);
   ++state.step;
 }
 
 static void seal(void) {
+  if (rank == 0 && unlink("skip") == 0) return;
+  for (int at = 0; at < WORDS; ++at) state.ballast[at] = state.value + at;
   FILE* file = open_kept("next/state", "w");
   const int is_whole = file && fwrite(&state, sizeof state, 1, file) == 1;
-  if (file && fclose(file) == 0 && is_whole) pset_keep(state.step);
-  int64_t flushed = PSET_NO_VALUE;
-  if (rank == 0) pset_keep_wait(PSET_NO_VALUE, PSET_ON_DISK, 0, &flushed);
-  if (flushed != PSET_NO_VALUE) tell("flushed", flushed);
-  const int may_spoil = flushed != PSET_NO_VALUE && !state.spoiled_at;
-  if (sum(may_spoil && unlink("nan") == 0)) {
-    state.spoiled_at = state.step + 1;
-    ++state.words[0];
-  }
+  if (file && fclose(file) == 0 && is_whole && pset_keep(state.step) == PSET_OK)
+    tell("sealed", state.step);
 }
 
-static void run_world(int64_t kept, int64_t steps) {
-  begin(kept);
-  while (state.step < steps || state.spoiled_at) {
-    if (state.spoiled_at && state.step > state.spoiled_at) {
-      tell("rejects", state.spoiled_at);
-      sum(0);
-      if (pset_keep_reject(state.spoiled_at, "NaNs") == PSET_NOT_FOUND) tell("WRONG", state.step);
-      longjmp(rebuild, 1);
-    }
-    if (sum(access("slow", F_OK) == 0)) {
-      usleep(30000);
-      if (state.step + LAST_STEPS >= steps) continue;
-    }
-    advance();
-    seal();
+/* Returns whether any checkpoint has reached that level. */
+static int look(pset_keep_level level, const char* what) {
+  int64_t reached = PSET_NO_VALUE;
+  if (pset_keep_wait(PSET_NO_VALUE, level, 0, &reached) != PSET_OK || reached == PSET_NO_VALUE)
+    return 0;
+  tell(what, reached);
+  return 1;
+}
+
+static uint64_t own_orders(void) {
+  const uint64_t signals = is_terminated * TERMINATED + is_warned * WARNED;
+  if (rank != 0) return signals;
+  look(PSET_IN_MEMORY, "committed");
+  const int may_spoil = look(PSET_ON_DISK, "flushed") && !state.spoiled_at;
+  if (may_spoil && unlink("nan") == 0) return signals + SPOIL;
+  return signals + (access("finish", F_OK) == 0 && !state.spoiled_at ? FINISH : 0);
+}
+
+static void save(int is_at_sigterm) {
+  if (is_at_sigterm && rank == size - 1) {
+    if (strcmp(at_sigterm, "slow") == 0)
+      for (unsigned left = SLOW_S; left; left = sleep(left)) continue;
+    while (strcmp(at_sigterm, "hangs") == 0) pause();
   }
-  tell("result", (int64_t)(sum(state.words[0] + state.words[WORDS - 1]) >> 1));
+  seal();
+  tell("exits", REQUEUE);
+  exit(REQUEUE);
+}
+
+static void reject(void) {
+  tell("rejects", state.spoiled_at);
+  sum(0);
+  if (pset_keep_reject(state.spoiled_at, "NaNs") == PSET_NOT_FOUND)
+    tell("cannot-reject", state.spoiled_at);
+  longjmp(rebuild, 1);
+}
+
+static void run_world(int64_t kept) {
+  begin(kept);
+  for (;; usleep(STEP_US)) {
+    if (state.spoiled_at && state.step > state.spoiled_at) reject();
+    const uint64_t orders = sum(own_orders());
+    advance();
+    if (orders & SPOIL) {
+      state.spoiled_at = state.step;
+      ++state.value;
+    }
+    if (orders & (TERMINATED + WARNED) * COUNT) save((orders & TERMINATED * COUNT) != 0);
+    seal();
+    if (orders & FINISH) break;
+  }
+  tell("stops", state.step);
+  tell("result", (int64_t)(sum(state.value) >> 1));
 }
 
 #ifdef IN_PLACE
-static int run(int64_t steps) {
+static int run(void) {
   static pset_process* me;
   static pset_mpi* mpi;
   static pset_result met;
@@ -119,21 +181,33 @@ static int run(int64_t steps) {
     const pset_status status = pset_mpi_rebuild(mpi, PSET_NO_VALUE, PSET_FOREVER, &world, &met);
     if (status == PSET_NO_QUORUM || status == PSET_UNKNOWN) continue;
     if (status != PSET_OK) return status != PSET_ENDED;
+    stamp = pset_set_stamp(met.set);
     const int64_t kept = pset_mpi_kept(mpi);
-    run_world(kept == PSET_NO_VALUE ? 0 : kept, steps);
+    run_world(kept == PSET_NO_VALUE ? 0 : kept);
     if (pset_meet(me, met.set, PSET_NO_VALUE, PSET_FOREVER, NULL) == PSET_OK)
       pset_end(me, 0, "it has its result", PSET_FOREVER);
   }
 }
 #else
-static int run(int64_t steps) {
+static int run(void) {
   MPI_Init(NULL, NULL);
   world = MPI_COMM_WORLD;
+  stamp = strtoull(variable("PSET_STAMP", "0"), NULL, 16);
   if (setjmp(rebuild)) return 1;
-  const char* kept = getenv("PSET_KEPT");
-  run_world(kept ? strtoll(kept, NULL, 10) : 0, steps);
-  return MPI_Finalize();
+  run_world(strtoll(variable("PSET_KEPT", "0"), NULL, 10));
+  MPI_Finalize();
+  while (rank == size - 1 && access("writing", F_OK) == 0) usleep(5000);
+  tell("exits", 0);
+  return 0;
 }
 #endif
 
-int main(int argc, char** argv) { return argc == 2 ? run(strtoll(argv[1], NULL, 10)) : 2; }
+static void note(int number) { *(number == SIGTERM ? &is_terminated : &is_warned) = 1; }
+
+int main(int argc, char** argv) {
+  if (argc != 2) return 2;
+  at_sigterm = argv[1];
+  signal(SIGUSR1, note);
+  if (strcmp(at_sigterm, "dies") != 0) signal(SIGTERM, note);
+  return run();
+}

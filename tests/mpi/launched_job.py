@@ -77,6 +77,8 @@ def state_of(pid):
 
 
 class Node:
+    boot = BOOT
+
     def __init__(self, job, index):
         self.index = index
         self.name = f"node{index}"
@@ -90,7 +92,7 @@ class Node:
         via = ",".join(node.address for node in job.nodes[listed:] if node.alive)
         self._machine = subprocess.Popen(
             ["unshare", "--net", "--uts", "--ipc", "--pid", "--mount-proc", "--kill-child",
-             "sh", "-ec", BOOT, self.name, self.address, job.folder,
+             "sh", "-ec", self.boot, self.name, self.address, job.folder,
              "--slots", str(job.slots), *job.words],
             env=os.environ | SETTINGS | {"VIA": via}, cwd=job.folder, text=True, errors="replace",
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)

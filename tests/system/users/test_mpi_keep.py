@@ -54,13 +54,6 @@ def test_no_storm_of_faults_loses_a_checkpoint_that_has_a_live_copy(tmp_path, co
     run_trial(tmp_path, "keep-storms", *compiler)
 
 
-@pytest.mark.parametrize("words", [[], ["mpicc.mpich"], ["mpicc.mpich", "--members", "4"]],
-                         ids=["in-place", "restarted", "ensemble"])
-def test_a_chain_of_jobs_with_faults_ends_with_the_faultless_result(words):
-    subprocess.run([sys.executable, ROOT / "tests/mpi/flush-chains", *words, "--runs", "1",
-                    "--jobs", "2"], check=True)
-
-
 def test_a_checkpoint_outlives_the_crash_of_all_ranks(job):
     start_model(job, 6)
     for number in signal.SIGSTOP, signal.SIGKILL:
