@@ -2,12 +2,12 @@
 #include <thread>
 
 #include "cli/commands.hpp"
+#include "cli/commands/flush_now.hpp"
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
 #include "cli/run/flush_flags.hpp"
 #include "cli/world_list.hpp"
 #include "flush/helper_process.hpp"
-#include "os/random_name.hpp"
 
 namespace pset::cli {
 namespace {
@@ -49,11 +49,16 @@ std::string render_kept(const Json& kept) {
   return text + (text.empty() ? "" : "\n") + table(rows, keys);
 }
 
-// The status of the world that the user has named. Unless the job has ended, it is no older than
-// this call. `world` becomes the name by which to ask again, which is empty if none is declared.
-admin::Status fresh_status(const Daemon& daemon, std::string& world) {
+// Unless the job has ended, the status is no older than this call.
+admin::Status fresh_worlds(const Daemon& daemon) {
   if (!daemon.status.ended && !daemon.status.ending) std::ignore = Observer(daemon).latest();
-  const admin::Status all = must(admin::call(daemon.dir, admin::GetStatus{.worlds = true}));
+  return must(admin::call(daemon.dir, admin::GetStatus{.worlds = true}));
+}
+
+// The same for the world that the user has named. `world` becomes the name by which to ask again,
+// which is empty if none is declared.
+admin::Status fresh_status(const Daemon& daemon, std::string& world) {
+  const admin::Status all = fresh_worlds(daemon);
   if (!world.empty()) std::ignore = world_in(all, world);
   if (world.empty() && all.declares_worlds) {
     if (all.worlds.size() != 1)
@@ -132,22 +137,29 @@ struct FlushOptions {
   std::string world;
 };
 
+// What a world has given up at its end is left out.
+int flush_all(const Context& context, const Daemon& daemon, const admin::Status& all) {
+  if (std::ranges::none_of(all.worlds, [](const auto& one) { return one.flush.terms.has_value(); }))
+    require_flush({}, "");
+  std::vector<std::string> names;
+  for (const WorldRecord& world : all.worlds) {
+    if (world.flush.owes() || (world.flush.unflushed && !world.end)) names.push_back(world.name());
+  }
+  flush_last_commits(daemon, names);
+  context.out.say({{"worlds", names}}, "every world's last checkpoint is on disk");
+  return kExitOk;
+}
+
 int flush_now(const Context& context, const FlushOptions& options) {
   const Daemon daemon = find_job(context.dir);
   std::string world = options.world;
-  admin::Status status = fresh_status(daemon, world);
-  require_flush(status.flush, world);
-  const uint64_t since = status.flush.serial;
-  const CheckpointId wanted = status.flush.unflushed.value_or(KeptCommit()).id;
-  for (; !must(status.flush.has_flushed(wanted, since));
-       status = next_status(daemon, world, status)) {
-    if (status.flush.open || status.flush.is_resuming()) continue;
-    const FlushNote note{.serial = status.flush.serial,
-                         .what = FlushBegun{Occasion::kRoutine, launch::random_name().substr(0, 8)},
-                         .world = world};
-    const Result<admin::Status> begun = admin::call(daemon.dir, admin::Submit{note});
-    if (!begun && begun.error().status == PSET_NO_QUORUM) throw Failure(begun.error());
+  if (world.empty() && daemon.status.declares_worlds) {
+    const admin::Status all = fresh_worlds(daemon);
+    if (all.worlds.size() != 1) return flush_all(context, daemon, all);
   }
+  require_flush(fresh_status(daemon, world).flush, world);
+  flush_last_commits(daemon, {world});
+  const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{.world = world}));
   if (status.flush.list.empty() || status.flush.is_rejecting)
     throw Failure(PSET_CONFLICT, "no checkpoint is committed");
   const int64_t number = status.flush.list[0].number;
@@ -251,7 +263,7 @@ void add_kept(Commands& commands) {
 
   auto flushing =
       commands.add("flush", "Flush the last committed checkpoint now, and wait for it", flush_now);
-  add_world(flushing.app, flushing.options.world);
+  add_world(flushing.app, flushing.options.world)->description("Its name [all worlds]");
 
   auto rejecting =
       commands.add("reject", "Give up checkpoints, and go back to an earlier one", reject);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/duration.hpp"
+#include "cli/commands/flush_now.hpp"
 #include "cli/commands/world.hpp"
 #include "cli/observer.hpp"
 #include "cli/words.hpp"
@@ -68,6 +69,8 @@ class CommitWatch {
         (is_one_of_many_ || !is_wholly_on(drained, observer, world.name()))) {
       return AfterCommit{seen_->world, true};
     }
+    // With --flush the commit reaches the disk just after the move, and the command waits for that.
+    if (world.flush.terms && !world.flush.failure) return AfterCommit{seen_->world};
     if (!std::exchange(needs_disk_, true))
       progress("this move could lose a checkpoint in memory, so it waits for one on disk");
     return std::nullopt;
@@ -111,6 +114,14 @@ std::vector<std::string> worlds_on(const Bitmap& nodes, const Daemon& daemon, Ob
   return names;
 }
 
+void flush_after_move(const Daemon& daemon, const std::vector<std::string>& worlds) try {
+  flush_last_commits(daemon, worlds);
+} catch (const Failure& failure) {
+  throw Failure(failure.status(),
+                "the move is made, but its checkpoint is only in the memory of the old nodes: {}",
+                failure.what());
+}
+
 }  // namespace
 
 void PlannedMove::add_flags(CLI::App& app, bool names_world) {
@@ -140,6 +151,7 @@ void PlannedMove::make(const std::filesystem::path& dir, const Bitmap& drained,
   // A small member has only the drained node, and the log does not show whether a spare took its
   // second copy. So it moves at a commit in memory, and is safe from its next commit on.
   std::set<std::string> moved;
+  std::vector<std::string> to_flush;
   const auto is_done = [&](const std::string& name, std::optional<CommitWatch>& watch) {
     if (!watch) std::ignore = observer.latest();  // or an old commit could pass for the next
     const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{.world = name}));
@@ -154,6 +166,7 @@ void PlannedMove::make(const std::filesystem::path& dir, const Bitmap& drained,
       const bool may_be_only_copy = commit->in_memory && is_wholly_on(drained, observer, name);
       if (!move(*commit)) return false;
       if (may_be_only_copy) moved.insert(name);
+      if (world.flush.terms && !commit->in_memory) to_flush.push_back(name);
       return !may_be_only_copy;
     }
     watch->warn(daemon, world.state, warning);
@@ -162,10 +175,11 @@ void PlannedMove::make(const std::filesystem::path& dir, const Bitmap& drained,
   while (true) {
     for (auto one = watches.begin(); one != watches.end();)
       one = is_done(one->first, one->second) ? watches.erase(one) : std::next(one);
-    if (watches.empty()) return;
-    if (current_time() >= deadline) break;
+    if (watches.empty() || current_time() >= deadline) break;
     std::this_thread::sleep_for(kCheckpointPoll);
   }
+  flush_after_move(daemon, to_flush);
+  if (watches.empty()) return;
   const std::optional<CommitWatch>& first = watches.begin()->second;
   const std::string missing = first ? first->what_is_missing() : "no checkpoint was committed";
   if (!is_by_node)

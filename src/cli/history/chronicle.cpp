@@ -81,7 +81,9 @@ class Chronicler {
       case EventKind::kWorld:
         if (event.change && event.change->in_memory &&
             event.change->in_memory->fate == MemoryCheckpoint::Fate::kLost) {
-          return note_lost_memory(event, event.change->in_memory->world.name);
+          // With --flush, only the resume shows how far the world goes back.
+          const std::string& name = event.change->in_memory->world.name;
+          if (!flushes_of(name).terms) return note_lost_work(event, name, work_.lose_memory(name));
         }
         if (event.world && (event.world->node || event.world->cause.is_hang()))
           return note_rank(event, *event.world);
@@ -89,6 +91,9 @@ class Chronicler {
       case EventKind::kEnd:
         if (event.by == kLauncher)
           faults_.give_up(replay_.directory().only_world().name(), Recovery::State::kFatal);
+        break;
+      case EventKind::kControl:
+        if (event.change && event.change->flush && note_flush(event, *event.change->flush)) return;
         break;
       case EventKind::kElection:
         unheard_ = {before, event.time};
@@ -281,8 +286,26 @@ class Chronicler {
     }
   }
 
-  void note_lost_memory(const Event& event, const std::string& set) {
-    const Duration lost = work_.lose_memory(set);
+  [[nodiscard]] const FlushState& flushes_of(const std::string& world) const {
+    return replay_.directory().world_table().meant_by(world).flush;
+  }
+
+  // True if the note has had its milestone.
+  bool note_flush(const Event& event, const FlushNote& note) {
+    const FlushState& disk = flushes_of(event.about);
+    if (std::holds_alternative<FlushCommitted>(note.what) && story_.commits.contains(event.about)) {
+      std::vector<Commit>& commits = story_.commits[event.about];
+      const auto flushed = std::ranges::find(commits.rbegin(), commits.rend(), disk.flushed.number,
+                                             &Commit::checkpoint);
+      if (flushed != commits.rend()) flushed->is_in_memory = false;
+    }
+    if (!std::holds_alternative<Resumed>(note.what)) return false;
+    const Duration lost = work_.go_back(event.about, disk.current);
+    if (lost != Duration()) note_lost_work(event, event.about, lost);
+    return lost != Duration();
+  }
+
+  void note_lost_work(const Event& event, const std::string& set, Duration lost) {
     const Milestone loss{event.time,
                          fmt::format("{}; further work lost {}", event.why, rough_duration(lost))};
     add_loss(story_, lost, loss);

@@ -20,7 +20,8 @@ void WorkLedger::advance(Duration time, const Change& change, const View& view) 
   if (change.in_memory && change.in_memory->fate == MemoryCheckpoint::Fate::kCommitted) {
     const std::string& name = change.in_memory->world.name;
     const Progress before = std::exchange(sets_[name], {change.in_memory->id.number, time});
-    in_memory_[name] += std::max(time - before.working_since.value_or(meeting_[name]), Duration());
+    const Duration work = time - before.working_since.value_or(meeting_[name]);
+    in_memory_[name].push_back({change.in_memory->id.number, std::max(work, Duration())});
   }
   if (change.note && is_first_progress(*change.note)) {
     const auto set = sets_.find(change.note->world.name);
@@ -51,13 +52,20 @@ std::optional<LostWork> WorkLedger::interrupt(Duration time, const std::string& 
 }
 
 Duration WorkLedger::lose_memory(const std::string& set) {
-  if (on_disk_.contains(set)) {
-    sets_[set].checkpoint = on_disk_[set];
-  } else {
-    sets_.erase(set);
-  }
-  const auto lost = in_memory_.extract(set);
-  return lost ? lost.mapped() : Duration();
+  const Duration lost = go_back(set, std::nullopt);
+  if (on_disk_.contains(set)) sets_[set].checkpoint = on_disk_[set];
+  return lost;
+}
+
+Duration WorkLedger::go_back(const std::string& set, std::optional<int64_t> checkpoint) {
+  Duration lost{};
+  std::vector<LostWork>& commits = in_memory_[set];
+  for (; !commits.empty() && commits.back().checkpoint > checkpoint; commits.pop_back())
+    lost += commits.back().time;
+  if (commits.empty()) in_memory_.erase(set);
+  if (!checkpoint && !on_disk_.contains(set)) sets_.erase(set);
+  if (checkpoint && sets_.contains(set)) sets_[set].checkpoint = *checkpoint;
+  return lost;
 }
 
 }  // namespace pset::cli

@@ -24,6 +24,9 @@ class WorkLedger {
   [[nodiscard]] std::optional<LostWork> interrupt(Duration time, const std::string& set);
   // The set's checkpoint in memory is lost. Returns the work that only such checkpoints held.
   [[nodiscard]] Duration lose_memory(const std::string& set);
+  // The set goes on from that checkpoint on disk, or from the beginning. Returns the work that only
+  // later checkpoints held.
+  [[nodiscard]] Duration go_back(const std::string& set, std::optional<int64_t> checkpoint);
 
  private:
   struct Progress {
@@ -34,7 +37,8 @@ class WorkLedger {
   std::map<std::string, Progress> sets_;
   std::map<std::string, Duration> meeting_;  // when each set last restarted, if the log shows that
   std::map<std::string, int64_t> on_disk_;
-  std::map<std::string, Duration> in_memory_;  // work since that
+  // The commits in memory since that, each with the work that it has added.
+  std::map<std::string, std::vector<LostWork>> in_memory_;
 };
 
 }  // namespace pset::cli

@@ -435,6 +435,15 @@ std::vector<Event> Replay::explain(const Change& change) const {
   if (status.provisional && !status.conclusion)
     note(EventKind::kExit, "the job was ended, and waits for its processes", author_of(change));
   if (const std::optional<End> end = conclusion_in(change)) {
+    for (const auto& [name, world] : directory_.worlds()) {
+      if (!world.flush.owes()) continue;
+      note_about(
+          name, EventKind::kLoss,
+          fmt::format("{}: {}", name,
+                      flush::describe_loss(world.flush,
+                                           "the job got its status before a flush had succeeded")),
+          kCoordinator);
+    }
     note(EventKind::kEnd, fmt::format("the job ended with status {}: {}", end->status, end->reason),
          author_of(change));
   }

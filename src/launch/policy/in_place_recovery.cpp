@@ -10,6 +10,8 @@ namespace {
 
 using Kind = Ending::Kind;
 
+constexpr const char* kInMemory =
+    "in memory";  // in place of a set's name, which can't have a space
 constexpr Ending kKilled{Kind::kSignalled, 0, status_for(SIGKILL)};
 
 // `death` is a RankExited or a RankFailed.
@@ -83,7 +85,8 @@ void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
   }
   if (change.kept) note_value(change.kept->set.name, change.kept->value);
   if (change.in_memory && change.in_memory->fate == MemoryCheckpoint::Fate::kCommitted)
-    note_value("in memory", change.in_memory->id.number);  // no set can have that name
+    note_value(kInMemory, change.in_memory->id.number);
+  if (change.flush) learn(*change.flush);
   if (change.note) learn(now, *change.note);
   for (const Outcome& outcome : change.outcomes) {
     if (!outcome.block) continue;
@@ -91,6 +94,19 @@ void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
     if (const auto failure = BlockFailure::before(block)) count(block.node, *failure);
     if (outcome.request == request && !job_over_) begin(now, block);
   }
+}
+
+// A world that has gone back makes progress long before it is where it was. But the commits of a
+// trial don't count, or a world that always crashes at the same step would never end.
+void InPlaceMachine::learn(const FlushNote& note) {
+  if (std::holds_alternative<Rejection>(note.what)) values_.clear();
+  const auto* chosen = std::get_if<ResumeChosen>(&note.what);
+  if (!chosen || chosen->is_last_chance) return;
+  const auto last = values_.find(kInMemory);
+  if (last == values_.end() || (!chosen->list.empty() && chosen->list[0].number >= last->second))
+    return;
+  values_.clear();
+  if (!chosen->list.empty()) values_[kInMemory] = chosen->list[0].number;
 }
 
 void InPlaceMachine::learn(Time now, const WorldNote& note) {

@@ -117,6 +117,7 @@ class InPlaceMachine {
 
   void begin(Time now, const Block& block);
   void learn(Time now, const WorldNote& note);
+  void learn(const FlushNote& note);
   void note_stuck(RankFailed stuck);
   void depart(uint32_t number, Cause cause);
   void note_death(uint32_t number, Event death);

@@ -113,6 +113,20 @@ def test_a_buddy_writes_the_share_of_a_lost_node(chain):
     assert found(chain.start()) == restored(20)
 
 
+def test_a_buddy_takes_over_the_claim_of_a_launcher_that_dies(chain, preload):
+    job = chain.start("--nodes", 2, **preload(BAD_DISK))
+    flush(job, 10)
+    hung = sign(job, "hung")
+    job.commit(20)
+    job.cluster.pset("end", "--status", 75)
+    eventually(lambda: len(chain.tar_files(20)) == 2)
+    os.kill(job.world.launcher_pid(1), signal.SIGKILL)
+    hung.unlink()
+    sign(job, "stop")
+    job.world.status()
+    assert chain.on_disk() == [20, 10]
+
+
 def test_a_job_whose_last_commit_is_lost_before_its_flush_does_not_get_0(chain):
     job = chain.start("--nodes", 3)
     flush(job, 10)

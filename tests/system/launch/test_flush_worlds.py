@@ -192,6 +192,15 @@ def test_a_world_that_is_ended_with_no_copy_left_gets_74(start):
     assert first.status() == 74
 
 
+def test_pset_flush_without_a_name_flushes_every_world(start, folder):
+    job = flush_all(start(), 10)
+    for member in job.members[:2]:
+        member.commit(20)
+    assert job.json("flush")["worlds"] == NAMES[:2]
+    assert [on_disk(folder / name)[0] for name in NAMES] == [20, 20, 10]
+    job.world.finish()
+
+
 def test_a_rejection_takes_back_only_its_own_world(start, folder):
     job = flush_all(start(), 10, 20)
     first, second, third = job.members

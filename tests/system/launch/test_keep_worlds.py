@@ -110,8 +110,11 @@ def test_a_layout_can_give_each_world_its_own_limit(start_world):
 
 
 def test_a_command_must_name_one_of_the_worlds(job):
-    for command in "kept", "flush", "reject":
-        unnamed, unknown = job.pset(command), job.pset(command, "m.9")
+    for command in "kept", "reject":
+        unnamed = job.pset(command)
         assert unnamed.returncode == 2 and "name one of" in unnamed.stderr
+    for command in "kept", "flush", "reject":
+        unknown = job.pset(command, "m.9")
         assert unknown.returncode == 2 and "m.9" in unknown.stderr
+    assert "no world of this job has started with --flush" in job.pset("flush").stderr
     assert "m.00 has not started with --flush" in job.pset("flush", "m.00").stderr
