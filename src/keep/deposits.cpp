@@ -1,34 +1,31 @@
 #include "keep/deposits.hpp"
 
+#include <sys/stat.h>
+
 #include "keep/disk_tier.hpp"
 #include "keep/folder.hpp"
-#include "keep/room.hpp"
 
 namespace pset::keep {
-namespace {
 
 namespace fs = std::filesystem;
 
-// What a running world may keep for each slot: two ranks' parts of two checkpoints.
-constexpr uint64_t kPartsPerSlot = 4;
-// Between worlds the ranks' memory is free, and a quarter of what is free is better spent on the
-// only copies of some files.
-constexpr uint64_t kShareOfRoom = 4;
-
-}  // namespace
-
-Result<std::optional<Checksum>> deposit(const Identity& self, Address peer, const Store& store,
-                                        const Deposit& offered, int stop) {
+Result<std::optional<Checksum>> deposit(Link& link, const Store& store, const Deposit& offered) {
   const std::optional<Checksum> known = store.find(offered.part).checksum;
   // Only the world that has just sealed a part can vouch for one that has no checksum.
   if (!known && !offered.is_running) return fail(PSET_NOT_FOUND, "there is no sound copy");
-  return call(self, peer, {store.world(), offered}, stop).and_then([&](Link link) {
-    return link.receive_as<Demand>().and_then(
-        [&](Demand demand) -> Result<std::optional<Checksum>> {
-          if (demand.held) return std::nullopt;
-          if (!demand.wanted) return fail(PSET_CONFLICT, "it has a world, or no room");
-          return deliver_folder(link, store.path_of(offered.part), known);
-        });
+  return link.send(encode(Envelope{store.world(), offered}))
+      .and_then([&] { return link.receive_as<Demand>(); })
+      .and_then([&](Demand demand) -> Result<std::optional<Checksum>> {
+        if (demand.held) return std::nullopt;
+        if (!demand.wanted) return fail(PSET_CONFLICT, "it has a later attempt or checkpoint");
+        return deliver_folder(link, store.path_of(offered.part), known);
+      });
+}
+
+Result<std::optional<Checksum>> deposit(const Identity& self, Address peer, const Store& store,
+                                        const Deposit& offered, int stop) {
+  return Link::dial(self, peer, stop).and_then([&](Link link) {
+    return deposit(link, store, offered);
   });
 }
 
@@ -43,6 +40,7 @@ bool Deposits::has_world() {
 }
 
 void Deposits::drop_before(CheckpointId committed) {
+  store_.note_committed(committed);  // first, or a part's owner would take it for lost
   for (const auto& [part, checksum] : store_.holdings()) {
     if (part.id < committed && !discard(part, {})) return;
   }
@@ -57,13 +55,15 @@ bool Deposits::is_open_to(const Deposit& offered) {
 
 void Deposits::serve(Link& link, const Deposit& offered) {
   const Part& part = offered.part;
+  store_.look_for_files(part);
   const bool held = store_.find(part).checksum.has_value();
-  const bool wanted = !held && is_open_to(offered) && make_room_for(offered);
+  const bool wanted = !held && is_open_to(offered) && drop_outdated_by(offered);
   if (!link.send(encode(Demand{held, wanted})) || !wanted) return;
+  // They are there already, unless /dev/shm has been emptied.
+  for (const fs::path& folder : {store_.root().parent_path(), store_.root()})
+    mkdir(folder.c_str(), 0700);
   const fs::path draft = store_.new_draft();
-  Intake intake{part, store_.streams(), {}, store_.world()};
-  // Other worlds' ranks may run here. The only copies of some files come before their next ones.
-  if (offered.is_running) intake.spares_ranks = settings_.spares_ranks;
+  const Intake intake{part, store_.streams(), settings_.spares_ranks, store_.world()};
   const Result<> taken = receive_folder(link, draft, intake).and_then([&](Taken files) {
     return install(draft, offered, {files.checksum, offered.roles, {link.peer()}, files.footprint});
   });
@@ -72,19 +72,15 @@ void Deposits::serve(Link& link, const Deposit& offered) {
 }
 
 // A spare has no world that would free the deposits of earlier checkpoints.
-bool Deposits::make_room_for(const Deposit& offered) {
+bool Deposits::drop_outdated_by(const Deposit& offered) {
   const CheckpointId id = offered.part.id;
   store_.note_committed(offered.committed);
-  const uint64_t limit = std::max(offered.limit_bytes, settings_.limit_bytes);
-  uint64_t bytes = limit + settings_.deposited_beside(store_.world());
   for (const auto& [part, checksum] : store_.holdings()) {
     const bool is_dropped = offered.is_running && part.rank == offered.part.rank && part.id < id &&
                             part.id != offered.committed;
     if ((part.id < offered.committed || is_dropped) && !discard(part, offered)) return false;
-    if (part.id == id) bytes += store_.find(part).footprint;
   }
-  return id >= store_.committed() &&
-         bytes <= std::max(kPartsPerSlot * slots_ * limit, room_in(store_.root()) / kShareOfRoom);
+  return id >= store_.committed();
 }
 
 // False if a world has the store.

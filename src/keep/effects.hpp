@@ -67,6 +67,8 @@ struct Copy {  // transferred()
   std::optional<Address> to;  // none if the world has only this node: see SpareBuddy
   // Our last, for the receiver to learn() first: it may still hold what that frees.
   std::optional<Message> verdict;
+  bool prefers_spare = false;  // in another rack, since the whole world is in ours
+  bool is_repair = false;      // the ranks run, and the part is of the committed checkpoint
 };
 struct Record {  // in the log: recorded()
   MemoryCheckpoint checkpoint;

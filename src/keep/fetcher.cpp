@@ -12,6 +12,7 @@ Fetcher::Fetcher(CheckpointId id, const std::vector<uint32_t>& lacking, Placemen
 
 void Fetcher::surveyed(const std::vector<Peer>& peers) {
   surveying_ = false;
+  ++surveys_;
   survey_at_ = now_ + kSurveyInterval;
   if (failing_for_) ++*failing_for_;
   std::map<Address, Outsider> before = outsiders_.value_or(std::map<Address, Outsider>());
@@ -95,12 +96,24 @@ void Fetcher::flush(Duration now, std::vector<Effect>& effects) {
     }
     effects.emplace_back(GiveWay{std::exchange(complaint_, {})});
   }
-  if (!outsiders_) return;
-  for (auto& [address, outsider] : *outsiders_) {
-    if (!outsider.to_ask || !outsider.is_awaited() || questions_.size() >= kMostQuestions) continue;
-    outsider.to_ask = false;
-    questions_.insert(address);
-    effects.emplace_back(Ask{address, id_});
+  if (outsiders_ && (failing_for_ || !unheld().empty())) ask_outsiders(effects);
+}
+
+void Fetcher::ask_outsiders(std::vector<Effect>& effects) {
+  for (const bool live : {true, false}) {
+    const size_t places = live || surveys_ <= 2 ? kMostQuestions : kMostLateQuestions;
+    size_t asked = std::ranges::count_if(questions_, [&](Address peer) {
+      const auto found = outsiders_->find(peer);
+      return (found != outsiders_->end() && found->second.live) == live;
+    });
+    for (auto& [address, outsider] : *outsiders_) {
+      if (asked >= places) break;
+      if (outsider.live != live || !outsider.to_ask || !outsider.is_awaited()) continue;
+      ++asked;
+      outsider.to_ask = false;
+      questions_.insert(address);
+      effects.emplace_back(Ask{address, id_});
+    }
   }
 }
 

@@ -19,7 +19,11 @@ class Fetcher {
   static constexpr uint32_t kSurveysUntilGone = 10;
   // With failures and no success, before this node asks to be swapped.
   static constexpr uint32_t kSurveysUntilSwap = 6;
-  static constexpr size_t kMostQuestions = 64;  // at one time
+  // At one time. Launchers that are out of the job have places of their own, since each silent one
+  // holds its place for seconds, and a long job has hundreds of them.
+  static constexpr size_t kMostQuestions = 64;
+  // For those, once two surveys have found no holder.
+  static constexpr size_t kMostLateQuestions = 512;
 
   // It takes out of `placement.holders` those that turn out to have no sound copy.
   Fetcher(CheckpointId id, const std::vector<uint32_t>& lacking, Placement& placement,
@@ -51,6 +55,7 @@ class Fetcher {
 
   [[nodiscard]] std::vector<Address> holders_of(uint32_t rank) const;
   [[nodiscard]] Runs unheld() const;
+  void ask_outsiders(std::vector<Effect>& effects);
   void note_failure(const std::string& why);
 
   CheckpointId id_;
@@ -61,6 +66,7 @@ class Fetcher {
   std::set<Address> questions_;                           // that are under way
   Duration now_{};
   bool surveying_ = false;
+  uint32_t surveys_ = 0;
   Duration survey_at_{};
   std::optional<uint32_t> failing_for_;  // so many surveys
   std::string complaint_;                // to give way with

@@ -24,12 +24,9 @@ tl::unexpected<Error> cannot_read(const fs::path& path, int reason = errno) {
 }
 
 // A read lease is granted only while nobody has the file open or mapped for writing.
-Result<> check_closed(const fs::path& path, bool is_lent) {
+Result<> check_closed(const fs::path& path) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (!file) return cannot_read(path);
-  // A write by its other name would put a later step's bytes into the checkpoint.
-  if (struct stat facts{}; !is_lent && fstat(file.get(), &facts) == 0 && facts.st_nlink > 1)
-    return fail(PSET_BAD_ARGUMENT, "{} is a hard link; copy or move the file", path.string());
   fcntl(file.get(), F_SETSIG, SIGURG);  // a broken lease would otherwise kill us with SIGIO
   if (fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0) return {};
   if (errno != EAGAIN) return fail_errno("take a lease to see if " + path.string() + " is closed");
@@ -86,6 +83,32 @@ Result<> restore_time(const fs::path& folder, const Listing::Entry& entry) {
       {{.tv_nsec = UTIME_OMIT}, {entry.seconds, entry.nanoseconds}}};
   if (utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0) return {};
   return fail_errno("set the time of " + path.string());
+}
+
+// Puts a copy in the file's place, by way of the name `spare`.
+Result<> replace_by_copy(const fs::path& folder, const Listing::Entry& entry,
+                         const fs::path& spare) {
+  const fs::path path = folder / entry.path;
+  std::error_code error;
+  if (fs::copy_file(path, spare, fs::copy_options::overwrite_existing, error))
+    fs::rename(spare, path, error);
+  if (!error) return restore_time(folder, entry);
+  unlink(spare.c_str());
+  return fail(PSET_SYSTEM_ERROR, "cannot copy {}: {}", path.string(), error.message());
+}
+
+// A write by another name would put a later step's bytes into the checkpoint. A file that was lent
+// has one in `lender`. Any further name may be the rank's, or be in a part that is being freed.
+Result<> cut_links(const fs::path& folder, const Listing::Entry& entry, const fs::path& lender) {
+  const fs::path path = folder / entry.path;
+  struct stat facts {};
+  if (lstat(path.c_str(), &facts) != 0) return cannot_read(path);
+  if (facts.st_nlink == 1) return {};
+  if (lender.empty())
+    return fail(PSET_BAD_ARGUMENT, "{} is a hard link; copy or move the file", path.string());
+  // A part loses its folder's name before its files.
+  if (facts.st_nlink == 2 && access(lender.c_str(), F_OK) == 0) return {};
+  return replace_by_copy(folder, entry, folder.parent_path() / ".sealing");
 }
 
 // Makes the same folders in `to`, and calls `carry` for each file.
@@ -178,8 +201,10 @@ Result<Listing> list_finished(const fs::path& folder, uint64_t limit_bytes,
     }
     Result<> closed;
     for (const Listing::Entry& entry : listing.entries) {
-      if (closed && S_ISREG(entry.mode))
-        closed = check_closed(folder / entry.path, lent.contains(entry.inode));
+      if (!closed || !S_ISREG(entry.mode)) continue;
+      closed = check_closed(folder / entry.path).and_then([&] {
+        return cut_links(folder, entry, lent.contains(entry.inode) ? lender : "");
+      });
     }
     return closed.map([&] { return std::move(listing); });
   });

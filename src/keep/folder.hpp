@@ -50,6 +50,7 @@ struct Span {
 // Fails with PSET_BAD_ARGUMENT if it holds more than `limit_bytes`, anything but files and folders,
 // a hard link, or a file that is open for writing, whose end may still be in a program's buffer.
 // A file of `lender` that has been moved out of `last` is no link, though parts have names for it.
+// If it has another name than that in `lender`, a copy takes its place.
 [[nodiscard]] Result<Listing> list_finished(const std::filesystem::path& folder,
                                             uint64_t limit_bytes,
                                             const std::filesystem::path& lender = {});

@@ -128,9 +128,7 @@ void Handover::deposit_with_one_of(const std::vector<Address>& stayers, size_t f
                                    const Part& part, Version left) {
   for (size_t count = 0; count < std::min(stayers.size(), kOthersAtOnce); ++count) {
     const Address peer = stayers[(first + count) % stayers.size()];
-    const Store::Entry entry = store_.find(part);
-    const Deposit offered{part, entry.roles, store_.committed(),
-                          left, false,       settings_.world.empty() ? 0 : entry.footprint};
+    const Deposit offered{part, store_.find(part).roles, store_.committed(), left};
     if (deposit(settings_.identity, peer, store_, offered, threads_.stop_descriptor()))
       return store_.note_peer(part, peer);
   }

@@ -15,7 +15,7 @@ KeptWorld::KeptWorld(Settings settings, std::filesystem::path root, uint32_t slo
       slots_(slots),
       store_(std::move(root), settings_.world, std::move(streams)),
       disk_(make_disk ? make_disk(store_) : nullptr),
-      deposits_(std::make_unique<Deposits>(settings_, store_, slots)),
+      deposits_(std::make_unique<Deposits>(settings_, store_)),
       handover_(std::make_unique<Handover>(settings_, store_)) {
   settings_.disk = disk_.get();
 }
@@ -43,13 +43,6 @@ void KeptWorld::serve_peer(Link& link, const Request& request) {
 uint64_t KeptWorld::owed_to_ranks(uint64_t footprint, bool counts_written) const {
   const auto runner = deposits_->has_world() ? present() : nullptr;
   return runner ? runner->owed_to_ranks(footprint, counts_written) : 0;
-}
-
-uint64_t KeptWorld::deposited_bytes() const {
-  if (deposits_->has_world()) return 0;
-  uint64_t bytes = 0;
-  for (const auto& [part, checksum] : store_.holdings()) bytes += store_.find(part).footprint;
-  return bytes;
 }
 
 void KeptWorld::take_disk_lines(std::vector<std::string>& lines) {

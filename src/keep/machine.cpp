@@ -29,6 +29,10 @@ std::string name_missing(std::vector<uint32_t> ranks) {
                      many ? " and more" : "");
 }
 
+std::string describe_lack(CheckpointId id, const std::string& why) {
+  return fmt::format("checkpoint {} in memory lacks a second copy: {}", id.number, why);
+}
+
 }  // namespace
 
 std::string describe(const MemoryCheckpoint& checkpoint) {
@@ -73,6 +77,14 @@ std::optional<int64_t> Machine::unsettled() const {
   std::optional<int64_t> lowest = INT64_MAX;
   for (const uint32_t rank : world_.ranks) lowest = std::min(lowest, unsettled(rank));
   return lowest;
+}
+
+std::map<uint32_t, std::optional<Address>> Machine::copied_ranks() const {
+  std::map<uint32_t, std::optional<Address>> copied;
+  for (const auto& [rank, state] : ranks_) {
+    if (!state.repair) copied[rank] = buddy_of(rank);
+  }
+  return copied;
 }
 
 std::vector<Address> Machine::neighbours() const {
@@ -190,7 +202,9 @@ void Machine::end_copying() {
     if (state.open && state.open->state != Transfer::State::kOver) return;
   }
   for (auto& [rank, state] : ranks_) {
-    if (state.open && !state.open->failure.empty()) state.repair = {state.open->id};
+    if (!state.open || state.open->failure.empty()) continue;
+    state.repair = {state.open->id};
+    told_of_lack_ = committed_;  // by the root, in the first round
   }
   start_ranks();
 }
@@ -229,15 +243,27 @@ Result<> Machine::seal(uint32_t rank, int64_t number) {
                 *state.latest, number);
   }
   state.latest = number;
+  state.refusal.reset();
   state.call = {number, state.call ? now_ : now_ + kPatience};
   return {};
 }
 
+void Machine::refused(uint32_t rank, int64_t number) {
+  Rank& state = ranks_.at(rank);
+  if (state.latest >= number) return;
+  state.refusal = {number, state.refusal ? state.refusal->skip_at : now_ + kPatience};
+}
+
 void Machine::serve_call(uint32_t rank, Rank& state) {
+  if (state.refusal && now_ >= state.refusal->skip_at) {
+    pass_over({{world_.set.version, state.refusal->number}, rank});
+    state.refusal.reset();
+  }
   if (!state.call) return;
   Call& call = *state.call;
   const Part part{{world_.set.version, call.number}, rank};
-  if (state.open || is_roll_call_) {
+  // No copy may begin between our report and the roll call's end, which could drop its part.
+  if (state.open || report_ || is_roll_call_) {
     if (now_ < call.skip_at || std::exchange(call.skipped, true)) return;
     skip(part);
     if (!state.open || std::exchange(complained_, true)) return;
@@ -257,8 +283,14 @@ void Machine::serve_call(uint32_t rank, Rank& state) {
 }
 
 void Machine::skip(const Part& part) {
-  passed_over_ = std::max(passed_over_, part.id);
+  pass_over(part);
   effects_.emplace_back(Skip{part});
+}
+
+void Machine::pass_over(const Part& part) {
+  passed_over_ = std::max(passed_over_, part.id);
+  std::optional<CheckpointId>& skipped = ranks_.at(part.rank).skipped;
+  skipped = std::max(skipped, std::optional(part.id));
 }
 
 std::string Machine::explain_wait() const {
@@ -290,7 +322,9 @@ void Machine::start_transfers() {
   for (const auto& [rank, transfer] : due) {
     if (running++ >= streams_for(world_.slots)) return;
     transfer->state = Transfer::State::kRunning;
-    effects_.emplace_back(Copy{{transfer->id, rank}, buddy_of(rank), verdict_});
+    const bool is_repair = phase_ == Phase::kRunning && transfer->id == committed_;
+    effects_.emplace_back(
+        Copy{{transfer->id, rank}, buddy_of(rank), verdict_, placement_.is_in_one_rack, is_repair});
   }
 }
 
@@ -324,6 +358,11 @@ void Machine::transferred(const Part& part, const Result<Checksum>& checksum) {
   }
 }
 
+void Machine::lost_copy(const Part& part) {
+  std::optional<Transfer>& repair = ranks_.at(part.rank).repair;
+  if (phase_ == Phase::kRunning && part.id == committed_ && !repair) repair = {part.id};
+}
+
 void Machine::repaired(std::optional<Transfer>& repair, const Result<Checksum>& checksum) {
   const Transfer tried = std::exchange(repair, std::nullopt).value_or(Transfer());
   if (tried.id != committed_) return;
@@ -331,9 +370,11 @@ void Machine::repaired(std::optional<Transfer>& repair, const Result<Checksum>& 
     repair = {.id = tried.id,
               .attempts = tried.attempts + 1,
               .due = now_ + retry_pause(tried.attempts + 1, kLongestRetryPause)};
+    // A first failure may only mean that a later commit has overtaken the repair.
+    if (tried.attempts > 0 && std::exchange(told_of_lack_, tried.id) != tried.id)
+      effects_.emplace_back(Say{describe_lack(tried.id, checksum.error().message)});
   }
-  if (std::ranges::any_of(ranks_, [](const auto& one) { return one.second.repair.has_value(); }))
-    return;
+  if (copied_ranks().size() < ranks_.size() || std::exchange(told_of_lack_, {}) != tried.id) return;
   effects_.emplace_back(Say{fmt::format(
       "this node's files of checkpoint {} in memory have a second copy again", tried.id.number)});
 }
@@ -350,6 +391,10 @@ std::optional<Message> Machine::subtree_report() const {
     if (differs && oldest->failure.empty()) oldest->failure = "not every rank has sealed it";
   };
   for (const auto& [rank, state] : ranks_) {
+    if (!state.open && state.skipped && (!verdict_ || state.skipped > verdict_->id)) {
+      add(*state.skipped, "not every rank has sealed it");
+      continue;
+    }
     if (!state.open || state.open->state != Transfer::State::kOver) return std::nullopt;
     add(state.open->id, state.open->failure);
     misfit |= !fits_({state.open->id, rank});
@@ -383,10 +428,8 @@ void Machine::report() {
   if (placement_.parent) {
     effects_.emplace_back(Send{*placement_.parent, report});
   } else if (is_roll_call_ || report.id == committed_) {
-    if (!report.failure.empty()) {
-      effects_.emplace_back(Say{fmt::format("checkpoint {} in memory lacks a second copy: {}",
-                                            report.id.number, report.failure)});
-    }
+    if (!report.failure.empty())
+      effects_.emplace_back(Say{describe_lack(report.id, report.failure)});
     settle(report);
   } else {
     const Fate fate = report.failure.empty() ? Fate::kCommitted : Fate::kDropped;

@@ -7,11 +7,14 @@
 //   that: one for what each node holds, and one for whether each has fetched what it lacked.
 // - A node then copies those of its ranks' parts that their buddies lack. The ranks start after
 //   one try, and what has failed is tried again for as long as that checkpoint is the last.
+//   So is a second copy that is found to be lost later.
 // - Checkpoints are settled one at a time, in rounds. Each node reports its subtree's oldest
 //   unsettled checkpoint, and the root's verdict comes back down.
 // - A round that fails is followed by a roll call, which waits for no seal. It finds the highest
 //   number that any rank has passed over. All skip up to that, so ranks that have drifted apart
 //   seal the same number next.
+// - A rank that has skipped a number fails the round without another seal, since others may be
+//   waiting for that commit.
 #pragma once
 
 #include <functional>
@@ -58,8 +61,13 @@ class Machine {
   [[nodiscard]] bool wants(Version world, const Part& part) const;
   void received(const Part& part, Checksum checksum) { holdings_[part] = checksum; }
   void transferred(const Part& part, const Result<Checksum>& checksum);
+  // The part is one of our ranks', and no other node is known to have it any more.
+  void lost_copy(const Part& part);
   // Unless it fails, a Seal or a Skip follows.
   [[nodiscard]] Result<> seal(uint32_t rank, int64_t number);
+  // The rank's files were not fit to be sealed. Unless it tries again within kPatience, it counts
+  // as having skipped that number.
+  void refused(uint32_t rank, int64_t number);
   void hear(Address from, const Message& message);
   void learn(const Message& verdict);
   void recorded();
@@ -75,6 +83,8 @@ class Machine {
   [[nodiscard]] std::optional<int64_t> unsettled(uint32_t rank) const;
   // The lowest such number, if every rank of ours has one. Otherwise a commit needs another seal.
   [[nodiscard]] std::optional<int64_t> unsettled() const;
+  // Our ranks whose parts of the committed checkpoint are not being repaired, with their buddies.
+  [[nodiscard]] std::map<uint32_t, std::optional<Address>> copied_ranks() const;
   // The nodes that this one settles checkpoints with: its parent and its children.
   [[nodiscard]] std::vector<Address> neighbours() const;
   [[nodiscard]] std::optional<Checksum> checksum_of(const Part& part) const;
@@ -108,8 +118,10 @@ class Machine {
   struct Rank {
     std::optional<int64_t> latest;   // that it has asked to seal
     std::optional<Transfer> open;    // until it is settled
-    std::optional<Transfer> repair;  // of the restored checkpoint, outside the rounds
+    std::optional<Transfer> repair;  // of the committed checkpoint, outside the rounds
     std::optional<Call> call;
+    std::optional<Call> refusal;          // of its last call
+    std::optional<CheckpointId> skipped;  // the highest
   };
 
   template <class Doomed>
@@ -124,6 +136,7 @@ class Machine {
   void start_ranks();
   void serve_call(uint32_t rank, Rank& state);
   void skip(const Part& part);
+  void pass_over(const Part& part);
   [[nodiscard]] std::optional<Address> buddy_of(uint32_t rank) const;
   void start_transfers();
   void repaired(std::optional<Transfer>& repair, const Result<Checksum>& checksum);
@@ -144,6 +157,7 @@ class Machine {
   std::optional<Fetcher> fetcher_;  // while kFetching
   std::map<uint32_t, Rank> ranks_;
   std::optional<CheckpointId> committed_;
+  std::optional<CheckpointId> told_of_lack_;  // the user knows that it lacks a second copy
   Duration now_{};
 
   CheckpointId passed_over_;  // the highest that a rank of ours will never seal

@@ -51,6 +51,9 @@ Placement place(std::vector<Inventory> nodes, const std::vector<uint32_t>& ranks
     placement.children.push_back(nodes[child].address);
   }
   if (count == 1) return placement;
+  placement.is_in_one_rack = std::ranges::all_of(nodes, [&](const Inventory& node) {
+    return !node.rack.empty() && node.rack == nodes[self].rack;
+  });
 
   std::vector<Holder> holders;
   holders.reserve(count);

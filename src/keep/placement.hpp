@@ -33,7 +33,8 @@ struct Placement {
 
   // The buddy of each of our ranks, as in buddies.hpp. In a world of one node there is none.
   std::map<uint32_t, Address> buddies;
-  std::set<uint32_t> guests;  // the ranks whose buddy we are
+  std::set<uint32_t> guests;    // the ranks whose buddy we are
+  bool is_in_one_rack = false;  // the world is, so that buddies are only the second choice
 
   std::optional<MemoryCheckpoint> last;  // to restore
   std::string loss;                      // why it can't be, whoever has it

@@ -23,11 +23,13 @@ struct LimitFiles {
   const char* limit;
   const char* usage;
   std::array<std::string_view, 3> reclaimable;  // in memory.stat; /dev/shm is in none of them
+  const char* kernel = nullptr;  // its share of the usage, if memory.stat tells nothing of that
 };
 constexpr std::array kLimitFiles{
     LimitFiles{"memory.limit_in_bytes",
                "memory.usage_in_bytes",
-               {"total_inactive_file", "total_active_file"}},
+               {"total_inactive_file", "total_active_file"},
+               "memory.kmem.usage_in_bytes"},
     LimitFiles{
         "memory.max", "memory.current", {"inactive_file", "active_file", "slab_reclaimable"}},
     // Beyond this one the kernel kills nobody, but it slows the ranks almost to a stop.
@@ -54,6 +56,14 @@ std::optional<uint64_t> sum_in(const fs::path& file, std::span<const std::string
     if (std::ranges::count(names, name) > 0) sum = sum.value_or(0) + number;
   }
   return sum;
+}
+
+// Version 1 does not say how much of the kernel's share is a cache of names. The rest is mostly
+// page tables, which grow with the usage, and no group has more of that cache than the machine.
+uint64_t cache_within(uint64_t kernel_bytes, uint64_t usage, const fs::path& meminfo) {
+  constexpr std::array<std::string_view, 1> kReclaimable{"SReclaimable:"};
+  const uint64_t pinned = kernel_bytes / 8 + usage / 128;
+  return std::min(less(kernel_bytes, pinned), sum_in(meminfo, kReclaimable).value_or(0) << 10);
 }
 
 bool has_memory(const std::string& list) {
@@ -85,9 +95,19 @@ const MemoryGauge& own_gauge() {
   return gauge;
 }
 
-uint64_t space_in(const fs::path& folder) {
+struct Room {
+  uint64_t bytes = 0;
+  const char* bound_by = "";
+};
+
+Room measure_room(const fs::path& folder) {
+  // It is read first, so that bytes on their way count at least once.
+  const uint64_t reserved = reserved_bytes;
   std::error_code unknown;  // which gives the largest size
-  return fs::space(folder, unknown).available;
+  const uint64_t space = fs::space(folder, unknown).available;
+  const uint64_t memory = own_gauge().free_bytes();
+  return {less(std::min(space, memory), reserved),
+          space < memory ? "/dev/shm" : "the machine or the job's cgroup"};
 }
 
 }  // namespace
@@ -125,35 +145,27 @@ uint64_t MemoryGauge::free_bytes() const {
     for (const LimitFiles& files : kLimitFiles) {
       const uint64_t limit = number_in(group / files.limit).value_or(kNoLimit);
       if (limit >= kNoLimit) continue;
-      const uint64_t used = less(number_in(group / files.usage).value_or(0),
-                                 sum_in(group / "memory.stat", files.reclaimable).value_or(0));
+      const uint64_t usage = number_in(group / files.usage).value_or(0);
+      uint64_t used = less(usage, sum_in(group / "memory.stat", files.reclaimable).value_or(0));
+      if (const auto kernel = files.kernel ? number_in(group / files.kernel) : std::nullopt)
+        used = less(used, cache_within(*kernel, usage, meminfo_));
       free = std::min(free, less(limit, used + margin_of(limit)));
     }
   }
   return free;
 }
 
-uint64_t room_in(const fs::path& folder) {
-  const uint64_t reserved = reserved_bytes;
-  return less(std::min(space_in(folder), own_gauge().free_bytes()), reserved);
-}
+uint64_t room_in(const fs::path& folder) { return measure_room(folder).bytes; }
 
 // Filling /dev/shm to the brim could kill ranks too, since their MPI library maps files there.
 Result<> Reservation::take(const fs::path& folder, uint64_t bytes, const Suffices& suffices) {
   static std::mutex turn;
   const std::lock_guard lock(turn);
-  const uint64_t reserved =
-      reserved_bytes;  // first, so that bytes on their way count at least once
-  if (const uint64_t space = less(space_in(folder), reserved); space < bytes) {
-    return fail(PSET_SYSTEM_ERROR, "its memory is full: /dev/shm has {} bytes free, and needs {}",
-                space, bytes);
-  }
-  const uint64_t free = less(own_gauge().free_bytes(), reserved);
-  if (free < bytes || (suffices && !suffices(free - bytes))) {
-    return fail(PSET_SYSTEM_ERROR,
-                "its memory is full: the machine or the job's cgroup has {} bytes free, and needs "
-                "{}{}",
-                free, bytes, free < bytes ? "" : " and room for its own ranks' next files");
+  const Room room = measure_room(folder);
+  if (room.bytes < bytes || (suffices && !suffices(room.bytes - bytes))) {
+    return fail(PSET_SYSTEM_ERROR, "its memory is full: {} has {} bytes free, and needs {}{}",
+                room.bound_by, room.bytes, bytes,
+                room.bytes < bytes ? "" : " and room for its own ranks' next files");
   }
   reserved_bytes += bytes_ = bytes;
   return {};

@@ -31,7 +31,7 @@ class MemoryGauge {
 // Room for files that are still to be written, so that no two copies count on the same bytes.
 class Reservation {
  public:
-  // Whether so many bytes of memory would be enough for others.
+  // Whether so many bytes of room would be enough for others.
   using Suffices = std::function<bool(uint64_t bytes_left)>;
 
   Reservation() = default;

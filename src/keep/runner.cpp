@@ -110,8 +110,8 @@ News& Runner::news() {
 
 void Runner::on(const Verify& verify) {
   threads_.spawn([this, part = verify.part] {
-    // A guest's files are out of every rank's reach, so their bytes are checked only when they are
-    // sent. But whoever cleans /dev/shm may have removed some.
+    // A guest's files are out of every rank's reach, so their bytes are checked only once the ranks
+    // run. But whoever cleans /dev/shm may have removed some.
     const Store::Entry entry = store_.find(part);
     if (entry.checksum && !entry.was_ours && !cast_.at_start.contains(part.rank) &&
         list_folder(store_.path_of(part)).map(&Listing::footprint) == entry.footprint) {
@@ -156,7 +156,7 @@ void Runner::on(const Drop& drop) {
 
 void Runner::on(const StartRanks& start) {
   store_.note_started(set_.version);
-  if (machine_.neighbours().empty()) threads_.spawn([this] { watch_spare_buddy(); });
+  threads_.spawn([this] { watch_copies(); });
   threads_.spawn([=, this] {
     Result<> made = make_homes(start.last);
     if (made && !start.last) made = restore_from_disk();
@@ -292,7 +292,10 @@ void Runner::serve_rank(Descriptor socket) {
   fs::path lender;
   step([&] { lender = restored_ ? store_.path_of({*restored_, rank}) : ""; });
   Result<Listing> listing = list_finished(home_of(rank) / "next", settings_.limit_bytes, lender);
-  if (!listing) return answer(socket, tl::unexpected(listing.error()));
+  if (!listing) {
+    step([&] { machine_.refused(rank, request->number); });
+    return answer(socket, tl::unexpected(listing.error()));
+  }
   Caller caller{std::move(socket), std::move(*listing), cast_.latest(rank)};
   if (rank == 0) {
     const auto status = read_log(settings_, {}, kGlanceLimit);

@@ -64,6 +64,16 @@ class Runner {
     Index sealed_at;  // as in MemoryCheckpoint
   };
 
+  // Where the second copies of some ranks' parts should be.
+  struct Holder {
+    std::optional<Address> address;  // none if they have no second copy
+    bool is_spare = false;
+    bool has_buddies = false;  // the world has other nodes
+    auto operator<=>(const Holder&) const = default;
+  };
+  // How closely second copies are looked at. Each includes those before it.
+  enum class Check : uint8_t { kHolder, kFiles, kBytes };
+
   // Runs `events` under the lock and carries out their effects, unless the runner has stopped.
   void step(const std::function<void()>& events);
 
@@ -99,13 +109,20 @@ class Runner {
   void serve_rank(Descriptor socket);
   [[nodiscard]] Result<> make_homes(std::optional<CheckpointId> last) const;
   void watch_homes() const;
-  void watch_spare_buddy();
   void watch_neighbour(Address peer);
   void hold_leaver(const seal::Request& request);
   [[nodiscard]] Result<Link> call(Address peer, const Request& request) const;
   [[nodiscard]] Result<Checksum> get(const Fetch& fetch);
   [[nodiscard]] Result<Checksum> put(const Copy& copy, std::optional<Checksum> known);
+  // `spares` has their failure, and succeeds if there was none to ask.
+  [[nodiscard]] Result<Checksum> do_without_spare(const Copy& copy, const Result<>& spares);
   [[nodiscard]] Result<Checksum> receive(Link& link, const Put& put);
+
+  // These are in runner_watch.cpp, and run on a thread.
+  void watch_copies();
+  [[nodiscard]] std::vector<uint32_t> find_lost_copies(const Holder& holder, CheckpointId id,
+                                                       const std::vector<uint32_t>& ranks,
+                                                       Check check);
 
   // These are in runner_disk.cpp. The first needs the lock, and the others run on threads.
   void note_commit(CheckpointId id);
@@ -150,6 +167,7 @@ class Runner {
   std::optional<CheckpointId> last_seal_;    // by any rank of this node, even if it was skipped
   std::condition_variable committed_;
   bool told_of_roles_ = false;
+  bool told_of_one_copy_ = false;
   bool watches_neighbours_ = false;
   std::atomic<bool> has_neighbour_left_ = false;
   News news_;

@@ -102,32 +102,40 @@ Result<Checksum> Runner::get(const Fetch& fetch) {
 }
 
 Result<Checksum> Runner::put(const Copy& copy, std::optional<Checksum> known) {
-  const fs::path folder = store_.path_of(copy.part);
-  if (!copy.to) {
-    const SpareBuddy::Outcome outcome = spare_buddy_.copy(copy.part, threads_.stop_descriptor());
-    if (!outcome.complaint.empty()) step([&] { on(Say{outcome.complaint}); });
-    return outcome.checksum;
+  using Fallback = SpareBuddy::Fallback;
+  if (!copy.to || copy.prefers_spare) {
+    const Fallback fallback = copy.to          ? Fallback::kBuddy
+                              : settings_.disk ? Fallback::kDisk
+                                               : Fallback::kNone;
+    const auto given = spare_buddy_.copy(copy.part, fallback, threads_.stop_descriptor());
+    if (given && *given) return **given;
+    if (!copy.to) return do_without_spare(copy, given.map([](const auto& /*nothing*/) {}));
   }
   const Put request{set_.version, copy.part, copy.verdict, store_.find(copy.part).roles};
   return naming(*copy.to, call(*copy.to, request).and_then([&](Link link) {
-    return deliver_folder(link, folder, known);
+    return deliver_folder(link, store_.path_of(copy.part), known);
   }));
 }
 
-// A buddy outside the world can be lost with no restart, which would have made the copies again.
-void Runner::watch_spare_buddy() {
-  constexpr int kPausesBetweenLooks = 10;
-  std::vector<uint32_t> ranks;
-  for (const auto& [rank, role] : cast_.at_start) ranks.push_back(rank);
-  std::optional<Epoch> mended_in;
-  for (uint64_t pauses = 1; threads_.pause(); ++pauses) {
-    if (pauses % kPausesBetweenLooks != 0 || store_.committed() == CheckpointId()) continue;
-    const Result<admin::Status> status = read_log(settings_);
-    if (status && status->epoch != mended_in && !is_over(*status) &&
-        spare_buddy_.mend(ranks, threads_.stop_descriptor())) {
-      mended_in = status->epoch;
-    }
+// A commit frees its predecessor, so one copy will do only in a job that has no other launcher, or
+// if the disk takes the place of the second at once.
+Result<Checksum> Runner::do_without_spare(const Copy& copy, const Result<>& spares) {
+  const CheckpointId id = copy.part.id;
+  if (spares && copy.is_repair) return fail(PSET_UNREACHABLE, "no other launcher is left");
+  if (!spares) {
+    if (!settings_.disk || is_damage(spares.error())) return tl::unexpected(spares.error());
+    settings_.disk->hurry(id);
+    if (id <= store_.committed()) return tl::unexpected(spares.error());
+    step([&] {
+      if (std::exchange(told_of_one_copy_, true)) return;
+      on(
+          Say{fmt::format("checkpoint {} goes to the disk at once, as does any other of which no "
+                          "launcher takes a second copy: {}",
+                          id.number, spares.error().message)});
+    });
   }
+  const std::optional<Checksum> known = store_.find(copy.part).checksum;
+  return known ? *known : checksum_folder(store_.path_of(copy.part));
 }
 
 Result<Checksum> Runner::receive(Link& link, const Put& put) {

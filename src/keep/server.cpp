@@ -92,6 +92,11 @@ void Server::serve(Link& link) {
 Held Server::list(Store* store, const List& asked) const {
   if (!store) return {.leaving = leaving_};
   for_each_number(asked.verify, [&](uint32_t rank) { verify(*store, {asked.id, rank}); });
+  if (asked.looks_for_files) {
+    for_each_number(store->ranks_of(asked.id), [&](uint32_t rank) {
+      store->look_for_files({asked.id, rank});
+    });
+  }
   const Version started = store->started();  // first: it vouches for the commit
   return {store->ranks_of(asked.id), leaving_ || store->is_leaving(), store->committed(), started};
 }

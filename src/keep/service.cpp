@@ -5,6 +5,7 @@
 #include "base/address.hpp"
 #include "base/hash.hpp"
 #include "directory/layout_worlds.hpp"
+#include "keep/launchers.hpp"
 #include "keep/log_calls.hpp"
 #include "keep/server.hpp"
 
@@ -21,7 +22,7 @@ Service::Service(Settings settings, std::filesystem::path root, uint32_t slots,
       make_disk_(std::move(make_disk)),
       streams_(std::make_shared<Streams>(slots)) {
   settings_.spares_ranks = std::bind_front(&Service::spares_ranks, this);
-  settings_.deposited_beside = std::bind_front(&Service::deposited_beside, this);
+  settings_.launchers = std::make_shared<LauncherCache>();
 }
 
 // One world's threads look at the other worlds, so all must have ended before any world goes.
@@ -113,12 +114,6 @@ bool Service::spares_ranks(uint64_t footprint, uint64_t bytes_left) const {
     return owed <= bytes_left;
   };
   return suffices(false) || suffices(true);
-}
-
-uint64_t Service::deposited_beside(const std::string& world) const {
-  uint64_t bytes = 0;
-  for (const auto& other : all()) bytes += other->name() == world ? 0 : other->deposited_bytes();
-  return bytes;
 }
 
 bool Service::has_job_ended() const {

@@ -51,7 +51,6 @@ class Service {
   void serve_peer(Link& link, const Envelope& envelope);
   // As in Settings.
   [[nodiscard]] bool spares_ranks(uint64_t footprint, uint64_t bytes_left) const;
-  [[nodiscard]] uint64_t deposited_beside(const std::string& world) const;
 
   // These run on a thread of their own.
   void sweep();

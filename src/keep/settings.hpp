@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "wire/handshake.hpp"
@@ -13,6 +14,7 @@ namespace pset::keep {
 constexpr Duration kCallLimit = std::chrono::seconds(1);
 
 class DiskTier;
+class LauncherCache;
 
 struct Settings {
   uint64_t limit_bytes = 0;   // for one rank's part of a checkpoint
@@ -28,8 +30,7 @@ struct Settings {
   DiskTier* disk = nullptr;  // with --flush
   // As in Intake, for the ranks of all worlds on this node.
   std::function<bool(uint64_t footprint, uint64_t bytes_left)> spares_ranks;
-  // What this node keeps for other worlds than that one, which do not run here.
-  std::function<uint64_t(const std::string& world)> deposited_beside;
+  std::shared_ptr<LauncherCache> launchers;
 };
 
 }  // namespace pset::keep

@@ -1,95 +1,141 @@
 #include "keep/spare_buddy.hpp"
 
+#include <poll.h>
+
 #include "base/address.hpp"
 #include "keep/deposits.hpp"
-#include "keep/log_calls.hpp"
+#include "keep/threads.hpp"
 #include "wire/stream.hpp"
 
 namespace pset::keep {
 namespace {
 
-// A silent spare holds a copy up for 10 s, so one that has failed is not soon tried again.
-constexpr Duration kRest = std::chrono::minutes(1);
-constexpr int kMostSparesTried = 2;  // for one part
+using namespace std::chrono_literals;
 
-// Another rack counts most, and then that the spare has our files already. Among many worlds
-// each node begins its search half way round the roster, so that the copies spread over all nodes.
-std::vector<Address> spares_in(const admin::Status& status, const Settings& settings,
-                               std::optional<Address> present) {
-  std::vector<std::tuple<bool, bool, Address>> ranked;
-  const size_t seats = status.roster.size();
-  const size_t first =
-      settings.world.empty() ? 0 : status.self.value_or(NodeId()).value + seats / 2;
-  for (size_t count = 0; count < seats; ++count) {
-    const auto node = static_cast<uint32_t>((first + count) % seats);
-    const admin::Seat& seat = status.roster[node];
-    if (seat.launched && seat.keeper && seat.keeper != settings.identity.address &&
-        !status.drained.test(NodeId(node))) {
-      ranked.emplace_back(seat.host.rack == settings.rack, seat.keeper != present, *seat.keeper);
-    }
-  }
-  std::ranges::stable_sort(
-      ranked, {}, [](const auto& one) { return std::pair(std::get<0>(one), std::get<1>(one)); });
-  std::vector<Address> spares(ranked.size());
-  std::ranges::transform(ranked, spares.begin(), [](const auto& one) { return std::get<2>(one); });
-  return spares;
+constexpr Duration kRosterAge = 500ms;        // for a copy
+constexpr Duration kWatchedRosterAge = 2s;    // between copies
+constexpr Duration kStep = 50ms;              // time is counted in these, so a suspension is not
+constexpr Duration kShortPatience = 3s;       // well within the wait for a job's last commit
+constexpr Duration kFailureMemory = 1min;     // so long a spare that has failed is tried last
+constexpr size_t kMostSparesTried = 16;       // for one part
+constexpr size_t kMostSilentSparesTried = 2;  // of those
+
+bool is_readable(int descriptor) {
+  pollfd watched{descriptor, POLLIN};
+  return poll(&watched, 1, 0) > 0;
 }
 
 }  // namespace
 
-Deposit SpareBuddy::offer_of(const Part& part) const {
-  return {part, store_.find(part).roles, store_.committed(), Version(world_.value - 1),
-          true, settings_.limit_bytes};
-}
+Result<std::optional<Checksum>> SpareBuddy::copy(const Part& part, Fallback fallback, int stop) {
+  const bool has_buddies = fallback == Fallback::kBuddy;
+  note_holder(part, std::nullopt);
+  std::shared_ptr<const Launchers> launchers = settings_.launchers->get(settings_, kRosterAge);
+  if (!launchers) return fail(PSET_UNREACHABLE, "the daemon has not named the other launchers");
+  const Store::Entry entry = store_.find(part);
+  std::vector<Address> spares = rank_spares(*launchers, has_buddies, entry.peers);
+  if (spares.empty() && !has_buddies)
+    spares = rank_spares(*settings_.launchers->get(settings_, {}), has_buddies, entry.peers);
+  spares.resize(std::min(spares.size(), kMostSparesTried));
 
-SpareBuddy::Outcome SpareBuddy::copy(const Part& part, int stop) {
-  const Deposit offered = offer_of(part);
-  std::optional<Checksum> checksum = store_.find(part).checksum;
-  std::string complaint;
-  for (int tried = 0; tried < kMostSparesTried; ++tried) {
-    const std::optional<Address> spare = choose(part.id);
-    if (!spare) break;
-    store_.note_peer(part, *spare);
-    const auto given = deposit(settings_.identity, *spare, store_, offered, stop);
-    if (given && *given) checksum = *given;
-    if (given || is_damage(given.error())) break;
-    if (give_up(*spare)) {
-      complaint = fmt::format("the {} at {} has no second copy of checkpoint {} in memory: {}",
-                              settings_.world.empty() ? "spare" : "launcher", to_string(*spare),
-                              part.id.number, given.error().message);
+  const Deposit offered{part, entry.roles, store_.committed(), Version(world_.value - 1), true};
+  Result<std::optional<Checksum>> outcome;
+  size_t silences = 0;
+  for (const Address spare : spares) {
+    const bool has_choice = fallback != Fallback::kNone || spare != spares.back();
+    Result<std::optional<Checksum>> given = fail(PSET_UNREACHABLE, "it does not answer");
+    if (fallback == Fallback::kNone || !has_been_silent(spare)) {
+      store_.note_peer(part, spare);
+      const Ending ending = call(spare, has_choice, stop, [&](Result<Link> link) {
+        given = link ? deposit(*link, store_, offered) : tl::unexpected(link.error());
+      });
+      if (given) {
+        note_holder(part, spare);
+        const std::optional<Checksum> known = *given ? *given : entry.checksum;
+        return known ? *known : checksum_folder(store_.path_of(part));
+      }
+      if (is_damage(given.error()) || is_readable(stop)) return given;
+      if (ending == Ending::kEvicted || is_refusal(given.error())) continue;  // it has gone
+      if (ending == Ending::kSilent) given = fail(PSET_UNREACHABLE, "it does not answer");
+      const std::lock_guard lock(mutex_);
+      failures_[spare] = {current_time(), ending == Ending::kSilent};
+      silences += ending == Ending::kSilent ? 1 : 0;
     }
+    outcome = fail(given.error().status, "{}: {}", to_string(spare), given.error().message);
+    if (silences == kMostSilentSparesTried) break;
   }
-  return {checksum ? *checksum : checksum_folder(store_.path_of(part)), complaint};
+  return outcome;
 }
 
-// A later commit may overtake this and make it fail, so a failure counts against no spare.
-bool SpareBuddy::mend(const std::vector<uint32_t>& ranks, int stop) {
-  const CheckpointId id = store_.committed();
-  const std::optional<Address> spare = choose(std::nullopt);
-  return spare && std::ranges::all_of(ranks, [&](uint32_t rank) {
-           const Part part{id, rank};
-           if (!store_.find(part).checksum) return true;
-           store_.note_peer(part, *spare);
-           return deposit(settings_.identity, *spare, store_, offer_of(part), stop).has_value();
-         });
-}
-
-// Spares come and go, so they are listed anew for each checkpoint, and if none is named.
-std::optional<Address> SpareBuddy::choose(std::optional<CheckpointId> id) {
+std::optional<Address> SpareBuddy::holder_of(const Part& part) const {
   const std::lock_guard lock(mutex_);
-  const auto best = [&] { return spares_.empty() ? std::nullopt : std::optional(spares_.front()); };
-  if (!id || std::exchange(listed_for_, id) != id) {
-    const auto status = read_log(settings_, {.roster = true});
-    if (status) spares_ = spares_in(*status, settings_, best());
+  const auto found = holders_.find(part);
+  return found == holders_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<std::vector<Address>> SpareBuddy::spares(bool has_buddies) {
+  const auto launchers = settings_.launchers->get(settings_, kWatchedRosterAge);
+  if (!launchers || launchers->has_job_ended) return std::nullopt;
+  return rank_spares(*launchers, has_buddies, {});
+}
+
+Result<Held> SpareBuddy::ask(Address spare, const List& list, int stop) {
+  Result<Held> held;
+  std::ignore = call(spare, false, stop, [&](Result<Link> link) {
+    held = link ? keep::ask(*link, store_.world(), list) : tl::unexpected(link.error());
+  });
+  return held;
+}
+
+SpareBuddy::Ending SpareBuddy::call(Address spare, bool is_impatient, int stop,
+                                    const std::function<void(Result<Link>)>& talk) {
+  std::atomic<bool> is_linked = false;
+  const Threads own;  // for its stop
+  const std::future<void> talking = std::async(std::launch::async, [&] {
+    Result<Link> link = Link::dial(settings_.identity, spare, own.stop_descriptor());
+    is_linked = link.has_value();
+    talk(std::move(link));
+  });
+  Ending ending = Ending::kByItself;
+  for (Duration waited{}; talking.wait_for(kStep) != std::future_status::ready; waited += kStep) {
+    const auto launchers = settings_.launchers->get(settings_, kRosterAge);
+    const bool is_silent = !is_linked && waited >= kShortPatience;
+    if (ending != Ending::kEvicted) ending = is_silent ? Ending::kSilent : Ending::kByItself;
+    if (launchers && !launchers->contains(spare)) ending = Ending::kEvicted;
+    if (ending == Ending::kEvicted || (is_silent && is_impatient) || is_readable(stop)) own.stop();
   }
-  std::erase_if(given_up_, [](const auto& one) { return one.second <= current_time(); });
-  std::erase_if(spares_, [&](Address spare) { return given_up_.contains(spare); });
-  return best();
+  return ending;
 }
 
-bool SpareBuddy::give_up(Address spare) {
+std::vector<Address> SpareBuddy::rank_spares(const Launchers& launchers, bool has_buddies,
+                                             std::set<Address> likely) {
   const std::lock_guard lock(mutex_);
-  return given_up_.emplace(spare, current_time() + kRest).second;
+  if (present_) likely = {*present_};
+  const Time long_ago = current_time() - kFailureMemory;
+  std::erase_if(failures_, [&](const auto& one) { return one.second.at < long_ago; });
+  std::vector<Address> spares =
+      launchers.holders_for({settings_.identity.address, settings_.rack}, has_buddies, likely);
+  std::stable_partition(spares.begin(), spares.end(),
+                        [&](Address one) { return !failures_.contains(one); });
+  return spares;
+}
+
+bool SpareBuddy::has_been_silent(Address spare) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = failures_.find(spare);
+  return found != failures_.end() && found->second.was_silent;
+}
+
+void SpareBuddy::note_holder(const Part& part, std::optional<Address> spare) {
+  const CheckpointId committed = store_.committed();
+  const std::lock_guard lock(mutex_);
+  std::erase_if(holders_, [&](const auto& held) {
+    return held.first.rank == part.rank && (held.first.id != committed || held.first == part);
+  });
+  if (!spare) return;
+  holders_[part] = *spare;
+  present_ = spare;
+  failures_.erase(*spare);
 }
 
 }  // namespace pset::keep

@@ -1,5 +1,7 @@
 #include "keep/store.hpp"
 
+#include "keep/folder.hpp"
+
 namespace pset::keep {
 
 std::filesystem::path Store::path_of(const Part& part) const {
@@ -7,6 +9,14 @@ std::filesystem::path Store::path_of(const Part& part) const {
 }
 
 std::filesystem::path Store::new_draft() { return root_ / fmt::format("draft.{}", ++drafts_); }
+
+void Store::look_for_files(const Part& part) {
+  const Entry entry = find(part);
+  if (!entry.checksum) return;
+  const Result<Listing> listing = list_folder(path_of(part));
+  if (listing ? listing->footprint() != entry.footprint : is_damage(listing.error()))
+    set_checksum(part, std::nullopt);
+}
 
 void Store::add(const Part& part, Entry entry) {
   const std::lock_guard lock(mutex_);

@@ -38,6 +38,9 @@ class Store {
   [[nodiscard]] std::filesystem::path new_draft();
   [[nodiscard]] Streams& streams() { return *streams_; }
 
+  // Takes a part's checksum away if files of it have been removed or cut short.
+  void look_for_files(const Part& part);
+
   // None of these touches a file.
   void add(const Part& part, Entry entry);
   void forget(const Part& part);

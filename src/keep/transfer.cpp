@@ -170,9 +170,11 @@ Result<Link> call(const Identity& self, Address peer, const Envelope& envelope, 
 
 Result<Held> ask(const Identity& self, Address peer, const std::string& world, const List& list,
                  int stop) {
-  return call(self, peer, {world, list}, stop).and_then([](Link link) {
-    return link.receive_as<Held>();
-  });
+  return Link::dial(self, peer, stop).and_then([&](Link link) { return ask(link, world, list); });
+}
+
+Result<Held> ask(Link& link, const std::string& world, const List& list) {
+  return link.send(encode(Envelope{world, list})).and_then([&] { return link.receive_as<Held>(); });
 }
 
 Result<Checksum> send_folder(Link& link, const fs::path& folder, std::optional<Checksum> known) {

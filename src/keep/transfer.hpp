@@ -30,7 +30,8 @@ struct Get {
 struct List {
   CheckpointId id;
   Runs verify;  // ranks whose files are read first: a rank may have written into them
-  PSET_FIELDS(id, verify)
+  bool looks_for_files = false;  // of all ranks, which is far quicker than reading them
+  PSET_FIELDS(id, verify, looks_for_files)
 };
 
 // Of a part that is committed, or may yet be. The caller gets a Demand, and if the part is wanted
@@ -42,8 +43,7 @@ struct Deposit {
   Version left;            // no world up to this one can go on
   // It is from a running world, which has dropped the rank's older parts but for `committed`.
   bool is_running = false;
-  uint64_t limit_bytes = 0;  // for one part of that world
-  PSET_FIELDS(part, roles, committed, left, is_running, limit_bytes)
+  PSET_FIELDS(part, roles, committed, left, is_running)
 };
 
 // From a launcher that is receiving this part, and has a stream to spare. It goes on to order
@@ -93,6 +93,8 @@ struct Receipt {
                                 int stop);
 [[nodiscard]] Result<Held> ask(const Identity& self, Address peer, const std::string& world,
                                const List& list, int stop);
+// The same on a link that has just been dialled.
+[[nodiscard]] Result<Held> ask(Link& link, const std::string& world, const List& list);
 
 // With `known`, files that have changed since it was taken are refused at both ends.
 [[nodiscard]] Result<Checksum> send_folder(Link& link, const std::filesystem::path& folder,

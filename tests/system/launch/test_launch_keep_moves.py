@@ -60,12 +60,12 @@ def mark(job, node, state):
 
 
 def commit_without_spares(job, spares, *numbers):
-    """A world of one node would give a spare a copy."""
-    full = [mark(job, node, "full") for node in spares]
+    """A world of one node would give a copy to any spare that is not drained."""
+    named = ",".join(map(str, spares))
+    job.cluster.json("drain", named)
     for number in numbers:
         job.commit(number)
-    for file in full:
-        file.unlink()
+    job.cluster.json("drain", "--undo", named)
 
 
 @pytest.mark.parametrize("nodes, drained", [(1, "0"), (3, "1-2")])
@@ -434,3 +434,14 @@ def test_a_planned_drain_does_not_act_on_a_commit_that_fits_no_next_world(start_
     drain.kill()
     job.cluster.json("publish", "delete", "ice")
     assert job.crash() == restored(7, world=1)
+
+
+def test_a_commit_that_no_spare_takes_is_flushed_at_once(start_job, preload):
+    job = start_job("--nodes", 1, "--spare-nodes", 1, "--flush", "kept", **preload(NO_ROOM))
+    job.await_spares(6)
+    job.commit(10)
+    job.await_log("checkpoint 10 is flushed to disk")
+    mark(job, 1, "full")
+    job.commit(20)
+    job.await_error("checkpoint 20 goes to the disk at once")
+    job.await_log("checkpoint 20 is flushed to disk")

@@ -30,5 +30,29 @@ TEST(Fetcher, FindsAPartThatALeaverDepositedWithASpareThatHadAnswered) {
   EXPECT_TRUE(fetched_from == spare);
 }
 
+// Nobody answers. Gives the survey after which each launcher was asked.
+std::map<Address, uint32_t> ask_all(const std::vector<Peer>& peers) {
+  Placement placement;
+  Fetcher fetcher({Version(1), 10}, {0}, placement, 1);
+  std::map<Address, uint32_t> asked;
+  for (uint32_t survey = 1; survey <= 3; ++survey) {
+    fetcher.surveyed(peers);
+    std::vector<Effect> effects;
+    fetcher.flush(survey * Fetcher::kSurveyInterval, effects);
+    for (const Effect& effect : effects) {
+      if (const auto* ask = std::get_if<Ask>(&effect)) asked[ask->peer] = survey;
+    }
+  }
+  return asked;
+}
+
+TEST(Fetcher, SilentLaunchersThatAreOutOfTheJobHoldUpNoQuestionForLong) {
+  std::vector<Peer> peers;
+  for (uint32_t node = 1; node <= 300; ++node) peers.push_back({Address(node), node == 300});
+  const std::map<Address, uint32_t> asked = ask_all(peers);
+  ASSERT_EQ(asked.size(), peers.size());
+  EXPECT_EQ(asked.at(Address(300)), 1);
+}
+
 }  // namespace
 }  // namespace pset::keep

@@ -161,6 +161,52 @@ TEST_F(OneNode, ARankWaitsOnlyOnceForOneThatNeverSeals) {
   EXPECT_EQ(take<Skip>().size(), 1);
 }
 
+TEST_F(OneNode, ASkipFailsTheCheckpointForARankThatSealsItLater) {
+  seal_and_copy(0, 10);
+  must(machine_.seal(0, 20));
+  machine_.tick(Machine::kPatience);
+  ASSERT_EQ(take<Skip>().size(), 1);
+  seal_and_copy(1, 10);
+  ASSERT_EQ(take<Record>().size(), 1);
+  machine_.recorded();
+  seal_and_copy(1, 20);
+  EXPECT_EQ(take<Record>().at(0).checkpoint.fate, MemoryCheckpoint::Fate::kDropped);
+  machine_.recorded();
+  EXPECT_EQ(machine_.unsettled(1), std::nullopt);
+}
+
+TEST_F(OneNode, ARefusedSealFailsTheCheckpointUnlessItIsTriedAgainInTime) {
+  machine_.refused(0, 10);
+  seal_and_copy(0, 10);
+  machine_.tick(Machine::kPatience);
+  seal_and_copy(1, 10);
+  EXPECT_EQ(take<Record>().at(0).checkpoint.fate, MemoryCheckpoint::Fate::kCommitted);
+  machine_.recorded();
+
+  machine_.refused(0, 20);
+  seal_and_copy(1, 20);
+  EXPECT_THAT(take<Record>(), testing::IsEmpty());
+  machine_.tick(Machine::kPatience);
+  EXPECT_EQ(take<Record>().at(0).checkpoint.fate, MemoryCheckpoint::Fate::kDropped);
+}
+
+TEST_F(OneNode, ALostCopyIsMadeAgainHoweverOftenThatFails) {
+  seal_and_copy(0, 10);
+  seal_and_copy(1, 10);
+  ASSERT_EQ(take<Record>().size(), 1);
+  machine_.recorded();
+  const Part part{{Version(1), 10}, 1};
+  machine_.lost_copy(part);
+  for (uint32_t tries = 0; tries < 2 * Machine::kAttempts; ++tries) {
+    ASSERT_EQ(take<Copy>().at(0).part, part);
+    machine_.transferred(part, fail(PSET_SYSTEM_ERROR, "its memory is full"));
+    machine_.tick(Machine::kLongestRetryPause);
+  }
+  machine_.transferred(take<Copy>().at(0).part, 1);
+  EXPECT_THAT(take<Say>().at(0).text, testing::EndsWith("have a second copy again"));
+  EXPECT_EQ(machine_.copied_ranks().size(), 2);
+}
+
 TEST_F(OneNode, ARankThatIsBehindSkipsWhatAnotherHasPassedOver) {
   seal_and_copy(0, 10);
   seal_and_copy(1, 40);

@@ -66,6 +66,18 @@ TEST_F(Gauge, HeedsVersion1WhereOnlyAPartOfItIsMounted) {
   EXPECT_EQ(free_mebibytes(), 3200 - 3000 + 50 - 100);
 }
 
+TEST_F(Gauge, CountsMostOfTheKernelsShareAsFreeInVersion1IfTheMachineHasSuchACache) {
+  mount("/", "cgroup cgroup rw,memory");
+  write("proc/self/cgroup", "4:memory:/job\n");
+  write("c g/job/memory.limit_in_bytes", 3200);
+  write("c g/job/memory.usage_in_bytes", 2560);
+  write("c g/job/memory.kmem.usage_in_bytes", 2400);
+  write("proc/meminfo", "SReclaimable: 4194304 kB\n");
+  EXPECT_EQ(free_mebibytes(), 3200 - 2560 + (2400 - 300 - 20) - 100);
+  write("proc/meminfo", "SReclaimable: 10240 kB\n");
+  EXPECT_EQ(free_mebibytes(), 3200 - 2560 + 10 - 100);
+}
+
 TEST_F(Gauge, SetsNoBoundWhereNothingCanBeRead) {
   EXPECT_EQ(MemoryGauge(scratch_.path() / "nothing").free_bytes(), UINT64_MAX);
 }

@@ -58,7 +58,7 @@ class ManyWorlds : public testing::Test {
     create_directories(store.path_of(part));
     std::ofstream(store.path_of(part) / "state") << world;
     store.add(part, {.checksum = must(checksum_folder(store.path_of(part)))});
-    return deposit(identity_, address(), store, {part, {}, committed, {}, true, 1 << 20}, -1);
+    return deposit(identity_, address(), store, {part, {}, committed, {}, true}, -1);
   }
 
   std::string fetch(const std::string& world, const Part& part) {
@@ -93,6 +93,17 @@ TEST_F(ManyWorlds, ACommitFreesOnlyItsOwnWorldsParts) {
   must(give("member.1", {later, 0}, later));
   EXPECT_EQ(fetch("member.0", part_), "member.0");
   EXPECT_EQ(fetch("member.1", part_), "nothing");
+}
+
+TEST_F(ManyWorlds, APartWhoseFilesAreRemovedIsNotVouchedForAndIsTakenAgain) {
+  must(give("member.0", part_));
+  const List question{.id = part_.id, .looks_for_files = true};
+  EXPECT_FALSE(must(ask(identity_, address(), "member.0", question, -1)).ranks.empty());
+  remove_folder(scratch_.path() / "kept");
+  EXPECT_TRUE(must(give("member.0", part_)).has_value());
+  EXPECT_EQ(fetch("member.0", part_), "member.0");
+  remove_folder(scratch_.path() / "kept");
+  EXPECT_TRUE(must(ask(identity_, address(), "member.0", question, -1)).ranks.empty());
 }
 
 TEST_F(ManyWorlds, ANameThatNoWorldCanHaveIsRefused) {
