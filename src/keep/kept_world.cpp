@@ -61,8 +61,9 @@ KeptWorld::Need KeptWorld::sweep() {
   if (!status) return Need::kWhole;
   if (status->in_memory) deposits_->drop_before(status->in_memory->id);
   if (disk_ && disk_->is_at_work()) return Need::kWhole;
-  if (!has_world_ended(*status)) return Need::kParts;
-  return status->flush.owes() ? Need::kWhole : Need::kNothing;
+  // Somebody must give the debt up, even if no copy is left.
+  if (is_over(*status) && status->flush.owes()) return Need::kWhole;
+  return has_world_ended(*status) ? Need::kNothing : Need::kParts;
 }
 
 Result<> KeptWorld::begin(const SetName& set, uint32_t size, Cast cast) {
@@ -124,6 +125,7 @@ News KeptWorld::take_news(Time now) {
   News news = runners_.back()->take_news(elapsed);
   const bool was_ready = std::exchange(was_ready_, is_ready());
   handover_->note_roster(now, news.committed || was_ready != was_ready_);
+  if (news.gone_back_to) greatest_ = std::min(greatest_, news.gone_back_to);
   if (const std::optional<CheckpointId> id = std::exchange(news.committed, std::nullopt);
       id && id->number > greatest_) {
     greatest_ = id->number;

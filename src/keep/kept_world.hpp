@@ -28,6 +28,8 @@ struct News {
   // By this world, with a greater number than any before. Otherwise a program that seals its first
   // step again and then always crashes would never end.
   std::optional<CheckpointId> committed;
+  // The world goes on from that number on disk, and not as a trial. So greater ones count again.
+  std::optional<int64_t> gone_back_to;
   std::string failure;  // why this node can't take part
 };
 

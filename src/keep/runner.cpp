@@ -49,14 +49,15 @@ Runner::Runner(Settings settings, Store& store, World world, Cast cast)
       machine_(std::move(world), store.holdings(), std::bind_front(&Runner::fits_its_rank, this)) {}
 
 Result<> Runner::start(const Runner* before) {
-  if (threads_.stop_descriptor() < 0 || !bell_) return fail_errno("make an event descriptor");
+  if (threads_.stop_descriptor() < 0 || ranks_threads_.stop_descriptor() < 0 || !bell_)
+    return fail_errno("make an event descriptor");
   return make_folder(homes_)
       .and_then([&] { return listen_at(homes_, seal::kSocketName); })
       .map([&](Descriptor ranks) {
         ranks_ = std::move(ranks);
         step([&] {
           if (before) discard(before->homes_);
-          threads_.spawn([this] { accept_ranks(); });
+          ranks_threads_.spawn([this] { accept_ranks(); });
           threads_.spawn([this] { recall(); });
           threads_.spawn([this] { watch_homes(); });
         });
@@ -70,6 +71,17 @@ void Runner::stop() {
   stopped_ = true;
   threads_.stop();
   callers_.clear();  // in place they live on, and must come to the next world
+}
+
+bool Runner::reap() {
+  ranks_threads_.reap();
+  return threads_.reap();
+}
+
+void Runner::join() {
+  threads_.stop();
+  ranks_threads_.join();
+  threads_.join();
 }
 
 void Runner::gathered(const std::vector<std::string_view>& parts) {
@@ -269,21 +281,26 @@ void Runner::record(const MemoryCheckpoint& checkpoint) {
 
 void Runner::accept_ranks() {
   while (true) {
-    std::array watched{pollfd{threads_.stop_descriptor(), POLLIN}, pollfd{ranks_.get(), POLLIN}};
+    std::array watched{pollfd{ranks_threads_.stop_descriptor(), POLLIN},
+                       pollfd{ranks_.get(), POLLIN}};
     poll(watched.data(), watched.size(), -1);
     if (watched[0].revents != 0) break;
     Descriptor socket = accept_from(ranks_);
-    if (!socket && errno != EAGAIN && !threads_.pause()) break;  // out of descriptors
+    if (!socket && errno != EAGAIN && !ranks_threads_.pause()) break;  // out of descriptors
     if (!socket) continue;
-    threads_.spawn([this, socket = std::move(socket)]() mutable { serve_rank(std::move(socket)); });
+    ranks_threads_.spawn(
+        [this, socket = std::move(socket)]() mutable { serve_rank(std::move(socket)); });
   }
   ranks_ = {};  // or a rank that outlives this world would wait in its next call
 }
 
 void Runner::serve_rank(Descriptor socket) {
-  const std::string bytes = seal::receive_all(socket, threads_.stop_descriptor());
+  const std::string bytes = seal::receive_all(socket, ranks_threads_.stop_descriptor());
   const Result<seal::Request> request = decode<seal::Request>(bytes);
   if (bytes.empty() || !request) return;
+  bool is_heard = request->verb == seal::Verb::kReject;
+  step([&] { is_heard = true; });
+  if (!is_heard) return;
   const uint32_t rank = request->rank;
   if (!cast_.at_start.contains(rank))
     return answer(socket, fail(PSET_NOT_FOUND, "rank {} does not run on this node", rank));

@@ -33,8 +33,8 @@ class Runner {
   // From now on it changes no whole part, and its threads end soon.
   void stop();
   // Clears up after the threads that have ended. True if none is left.
-  [[nodiscard]] bool reap() { return threads_.reap(); }
-  void join() { threads_.join(); }
+  [[nodiscard]] bool reap();
+  void join();
   // Takes a Put or a Message.
   void serve_peer(Link& link, const Request& request);
   // The memory that this world's ranks here will yet take. `footprint` is a guess for ranks that
@@ -172,6 +172,7 @@ class Runner {
   std::atomic<bool> has_neighbour_left_ = false;
   News news_;
   Threads threads_;
+  Threads ranks_threads_;  // they outlast stop(), since a rank's rejection may come after it
 };
 
 }  // namespace pset::keep

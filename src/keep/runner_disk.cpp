@@ -52,7 +52,12 @@ Result<> Runner::restore_from_disk() {
       ->restore(
           {set_.version, size, cast_.at_start, homes_, cast_.is_last_chance, cast_.max_rejections},
           [&] { return check_wanted(threads_.stop_descriptor(), -1); })
-      .map([&](std::optional<int64_t> number) { step([&] { from_disk_ = number; }); });
+      .map([&](std::optional<int64_t> number) {
+        step([&] {
+          from_disk_ = number;
+          if (!cast_.is_last_chance || rejected_) news().gone_back_to = number.value_or(INT64_MIN);
+        });
+      });
 }
 
 void Runner::serve_question(const Descriptor& socket, const seal::Request& request) {

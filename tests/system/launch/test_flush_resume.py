@@ -165,6 +165,18 @@ def test_a_trial_that_crashes_too_rejects_nothing(chain):
     assert found(chain.start()) == restored(20)
 
 
+def test_commits_after_a_rejection_are_progress(chain):
+    job = chain.start("--max-crashes", 3)
+    flush(job, 10)
+    flush(job, 100)
+    assert job.cluster.json("reject")["resumes_from"] == 10
+    assert job.next_world() == restored(10)
+    for number in 11, 12, 13, 14:
+        job.commit(number)
+        assert job.crash()[0][0] == f"{number}/none"
+    job.world.finish()
+
+
 def test_a_rejection_without_a_job_acts_once(chain):
     chain.fill(10, 20)
     assert chain.pset("reject", "--from", 10).returncode == 2
