@@ -46,7 +46,10 @@ EntryMark mark_of(const Entry& entry) { return {entry.term, entry.time}; }
 
 // At start-up nearly all of the log is other nodes' attachments, which no process needs to read.
 News to_news(const Node& node, Index index, const Entry& entry, const Batch& batch) {
-  if (std::ranges::none_of(batch.changes, is_bulky)) return {index, entry.batch, mark_of(entry)};
+  // An Abridged change has no field for a skip, which is rare.
+  const auto skips = [](const Change& change) { return change.skip.has_value(); };
+  if (std::ranges::none_of(batch.changes, is_bulky) || std::ranges::any_of(batch.changes, skips))
+    return {index, entry.batch, mark_of(entry)};
   Result<AbridgedBatch> abridged = decode<AbridgedBatch>(entry.batch);
   PSET_ASSERT(abridged && abridged->changes.size() == batch.changes.size());
   const auto is_own = [&](NodeId seat) { return node.is_own(seat); };

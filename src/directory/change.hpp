@@ -144,13 +144,6 @@ struct NodeSlots {
   PSET_FIELDS(node, count)
 };
 
-// Committed entries may have been lost, so no name's next version may be one that they could hold.
-struct VersionSkip {
-  Version beyond;
-  [[nodiscard]] bool valid() const { return beyond.value < uint64_t{1} << 62; }
-  PSET_FIELDS(beyond)
-};
-
 // One of many commits in a change: see commit_rows.hpp.
 struct CommitRow {
   Keep kept;
@@ -200,7 +193,7 @@ struct Change {
   std::optional<WorldNote> note;
   std::vector<DeclareKeeper> keepers;
   Runs latecomers;                  // spares that have attached as ranks which had been given up on
-  std::optional<VersionSkip> skip;  // alone in a term's first entry
+  std::optional<VersionSkip> skip;  // in a change that has no `sets`
   std::optional<LeasesOver> leases_over;
   std::vector<CommitRow> commits;  // in place of `kept`, each with the outcome at its position
   std::vector<NodesFenced> fenced;

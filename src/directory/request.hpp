@@ -148,6 +148,14 @@ struct Hold {
   PSET_FIELDS(held)
 };
 
+// Committed entries may have been lost, so no name's next version may be one that they could hold.
+struct VersionSkip {
+  Version beyond;
+  bool renews_runs = false;  // in the worlds' folders on disk; false before log format 9
+  [[nodiscard]] bool valid() const { return beyond.value < uint64_t{1} << 62; }
+  PSET_FIELDS(beyond, renews_runs)
+};
+
 // The commit for which a planned move has waited.
 struct AfterCommit {
   SetName world;  // that made it
@@ -405,7 +413,7 @@ struct Request {
   ProcessId author;  // 0 for an attach, an observer or an operator
   std::variant<Attach, Leave, Publish, Renew, End, Hold, Drain, Keep, DeclareDead, GiveInput,
                Surrender, Supervision, DeclareSlots, Reserve, MemoryCheckpoint, WorldNote, Swap,
-               DeclareKeeper, NodesFenced, FlushNote, StartWorld, EndWorld>
+               DeclareKeeper, NodesFenced, FlushNote, StartWorld, EndWorld, VersionSkip>
       action;
   Epoch seen;  // with an End or a Supervision: the newest that its sender had been given
   PSET_FIELDS(id, base, node, author, action, seen)

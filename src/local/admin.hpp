@@ -52,7 +52,8 @@ struct ForceRecovery {};
 // Answered with the request's outcome, or within 2 s with PSET_NO_QUORUM or PSET_UNKNOWN.
 struct Submit {
   std::variant<Hold, Drain, End, DeclareDead, Keep, GiveInput, DeclareSlots, MemoryCheckpoint,
-               WorldNote, Swap, DeclareKeeper, NodesFenced, FlushNote, StartWorld, EndWorld>
+               WorldNote, Swap, DeclareKeeper, NodesFenced, FlushNote, StartWorld, EndWorld,
+               VersionSkip>
       action;
   Duration patience{};  // for slow disks: it waits so long for the outcome, while it has a quorum
   std::string world;    // for the reply, as in GetStatus

@@ -8,7 +8,8 @@ namespace pset {
 VersionSkip skip_versions(Incarnation coordinator, Term term) {
   constexpr uint64_t kVersionsInARow = 1'000'000;
   constexpr uint64_t kRows = 100'000'000;
-  return {Version((kRows + hash_number(term.value, coordinator.value) % kRows) * kVersionsInARow)};
+  const uint64_t row = kRows + hash_number(term.value, coordinator.value) % kRows;
+  return {.beyond = Version(row * kVersionsInARow), .renews_runs = true};
 }
 
 }  // namespace pset

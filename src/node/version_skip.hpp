@@ -2,6 +2,7 @@
 //
 // The lost entries may hold an earlier skip, of which no disk shows a trace, and a clock can show
 // the same time twice. So a skip draws its *row* of a million numbers from a hundred million.
+// journal/lower-versions-after-two-restores.md shows why a clock can't put the rows in order.
 #pragma once
 
 #include "agreement/entry.hpp"

@@ -209,6 +209,14 @@ class Server {
     return {};
   }
 
+  // A view applies a change's sets before its skip, so the skip shares its change with none.
+  Result<> carry_out(const Request& /*request*/, const VersionSkip& skip) {
+    batch_.writer().close();
+    batch_.writer().add({.skip = skip});
+    batch_.writer().close();
+    return {};
+  }
+
   [[nodiscard]] Result<> check_after(const AfterCommit& commit, const Bitmap& drained) const {
     bool shrinks = false;
     drained.for_each([&](NodeId node) { shrinks = shrinks || would_shrink(node, directory_); });

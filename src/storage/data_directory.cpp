@@ -16,6 +16,7 @@
 #include <memory>
 
 #include "base/files.hpp"
+#include "base/hash.hpp"
 #include "base/own_folder.hpp"
 
 namespace pset {
@@ -128,6 +129,16 @@ std::optional<FileId> id_of(const std::filesystem::path& path) {
 bool leads_to(const std::filesystem::path& path, const Descriptor& file) {
   struct stat facts {};
   return ::fstat(file.get(), &facts) == 0 && id_of(path) == FileId(facts.st_dev, facts.st_ino);
+}
+
+// The highest bit is set so that the mark is never 0, and always takes the same room in a record.
+uint64_t birthmark_of(const Descriptor& file) {
+  struct statx facts {};
+  constexpr int kFlags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
+  if (::statx(file.get(), "", kFlags, STATX_INO | STATX_BTIME, &facts) != 0) return 0;
+  const statx_timestamp born =
+      (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : statx_timestamp{};
+  return hash_number(born.tv_nsec, hash_number(born.tv_sec, facts.stx_ino)) | uint64_t{1} << 63;
 }
 
 bool is_in_memory(const std::filesystem::path& path) {

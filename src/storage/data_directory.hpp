@@ -27,6 +27,10 @@ using FileId = std::pair<dev_t, ino_t>;
 // Whether the path still leads to the open file.
 [[nodiscard]] bool leads_to(const std::filesystem::path& path, const Descriptor& file);
 
+// A digest of the file's inode number and time of birth. A copy has another, even if it has got the
+// same number, and neither a rename nor a boot changes it. It is 0 if the file can't be examined.
+[[nodiscard]] uint64_t birthmark_of(const Descriptor& file);
+
 // Whether its file system keeps files in memory only, so that a sync has nothing to wait for.
 [[nodiscard]] bool is_in_memory(const std::filesystem::path& path);
 

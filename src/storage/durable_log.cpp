@@ -28,25 +28,23 @@ Opened install(const fs::path& dir, const Descriptor& draft, uint64_t offset, st
       .and_then([&] { return StoredLog::open_files(dir, draft, archive); });
 }
 
-Opened install(const fs::path& dir, std::string_view bytes, const Descriptor* archive) {
-  return make_draft(log_path(dir)).and_then([&](const Descriptor& draft) {
-    return install(dir, draft, 0, bytes, archive);
-  });
-}
-
 Opened create(const DurableLog::Options& options) {
-  return install(options.dir, log_format::make_file_header({options.owner, options.salt}), nullptr);
+  return make_draft(log_path(options.dir)).and_then([&](const Descriptor& draft) {
+    return install(options.dir, draft, 0,
+                   log_format::make_file_header({options.owner, options.salt}), nullptr);
+  });
 }
 
 // With no record before it, the log is not readable, which says more.
 bool is_torn(const StoredLog& log) { return log.dropped_bytes() > 0 && log.has_records(); }
 
 // A record that says what reading the log has shown.
-std::string restate(const StoredLog& log, const std::optional<JobIdentity>& job) {
+std::string restate(const StoredLog& log, const std::optional<JobIdentity>& job = std::nullopt,
+                    uint64_t birthmark = 0) {
   const Recovered& state = log.state();
   const Write same{state.term, state.readable, state.commit,  state.last.next(), {}, {},
                    {},         state.torn,     state.enlisted};
-  return log_format::make_record(log.end(), same, job).bytes;
+  return log_format::make_record(log.end(), same, job, birthmark).bytes;
 }
 
 // Puts a record of a torn write in its place. A crash at any point leaves one of the two. The room
@@ -54,7 +52,7 @@ std::string restate(const StoredLog& log, const std::optional<JobIdentity>& job)
 Opened record_tear(const fs::path& dir, const StoredLog& log) {
   const fs::path path = log_path(dir);
   const uint64_t end = log.end().offset;
-  const std::string record = restate(log, std::nullopt);
+  const std::string record = restate(log);
   return reopen_to_write(log.file().descriptor(), path).and_then([&](const Descriptor& file) {
     const auto cut_at = [&](uint64_t size) -> Result<> {
       if (::ftruncate(file.get(), size) != 0) return fail_errno("write " + path.string());
@@ -73,10 +71,10 @@ Opened renew(const DurableLog::Options& options, const StoredLog& old) {
   const log_format::FileHeader& header = old.header().value();
   const bool restates =
       !old.damage().empty() || is_torn(old) || (options.job && !old.job() && old.has_records());
-  const std::string tail = restates ? restate(old, options.job) : "";
   const fs::path& dir = options.dir;
   return copy_to_draft(old.file().descriptor(), log_path(dir))
       .and_then([&](const Descriptor& draft) {
+        const std::string tail = restates ? restate(old, options.job, birthmark_of(draft)) : "";
         return write_at(draft, draft_path(dir), 0,
                         log_format::make_file_header({header.owner, header.salt}))
             .and_then([&] {
@@ -211,8 +209,11 @@ Result<std::unique_ptr<DurableLog>> DurableLog::hold(const Options& options,
 // ---- Appending ----
 
 void DurableLog::prepare(const Write& write) {
+  // The record that makes a copy its daemon's own is also the first to say that it is torn.
+  const uint64_t birthmark = birthmark_of(stored_->file().descriptor());
   prepared_ =
-      log_format::make_record(stored_->end(), write, stored_->job() ? std::nullopt : options_.job);
+      log_format::make_record(stored_->end(), write, stored_->job() ? std::nullopt : options_.job,
+                              birthmark != stored_->birthmark() ? birthmark : 0);
   PSET_ASSERT(stored_->fits(prepared_.record));
 }
 
@@ -317,10 +318,13 @@ Result<std::unique_ptr<DurableLog>> DurableLog::rebase(Write write) const {
   std::string bytes = log_format::make_file_header({header.owner, header.salt});
   bytes += log_format::make_base_record({header.salt, bytes.size()}, write.term, base,
                                         *write.snapshot, options_.job);
-  bytes += log_format::make_record({header.salt, bytes.size()}, write).bytes;
-  if (options_.makes_room.value_or(true))
-    bytes.append(log_format::kRecordHeaderBytes, log_format::kRoomByte);
-  Opened installed = install(options_.dir, bytes, &archive_->file().descriptor());
+  Opened installed = make_draft(log_path(options_.dir)).and_then([&](const Descriptor& draft) {
+    bytes +=
+        log_format::make_record({header.salt, bytes.size()}, write, {}, birthmark_of(draft)).bytes;
+    if (options_.makes_room.value_or(true))
+      bytes.append(log_format::kRecordHeaderBytes, log_format::kRoomByte);
+    return install(options_.dir, draft, 0, bytes, &archive_->file().descriptor());
+  });
   if (installed) return hold(options_, *std::move(installed));
   discard_draft(log_path(options_.dir));
   return tl::unexpected(installed.error());

@@ -120,10 +120,12 @@ bool Base::valid() const {
          index.value < kMaxCounter;
 }
 
-EncodedRecord make_record(Place place, const Write& write, std::optional<JobIdentity> job) {
+EncodedRecord make_record(Place place, const Write& write, std::optional<JobIdentity> job,
+                          uint64_t birthmark) {
   Record record{write.term, write.readable, write.commit, write.first, {}, std::move(job)};
   record.torn = write.torn;
   record.enlisted = write.enlisted;
+  record.birthmark = birthmark;
   std::string bytes(kRecordHeaderBytes, '\0');
   append_piece(bytes, record);
   for (const EntryPointer& entry : write.entries) {

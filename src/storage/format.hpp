@@ -72,7 +72,9 @@ struct Record {
   std::vector<uint64_t> piece_offsets;  // in the file
   bool torn = false;
   std::vector<Enlistment> enlisted;
-  PSET_FIELDS(term, readable, commit, first, base, job, torn, enlisted)
+  // Of the file that this record and later ones are written to; 0 if an earlier record has it.
+  uint64_t birthmark = 0;
+  PSET_FIELDS(term, readable, commit, first, base, job, torn, enlisted, birthmark)
 };
 
 struct EncodedRecord {
@@ -81,7 +83,8 @@ struct EncodedRecord {
 };
 
 [[nodiscard]] EncodedRecord make_record(Place place, const Write& write,
-                                        std::optional<JobIdentity> job = std::nullopt);
+                                        std::optional<JobIdentity> job = std::nullopt,
+                                        uint64_t birthmark = 0);
 [[nodiscard]] std::string make_base_record(Place place, Term term, Base base,
                                            const SnapshotParts& snapshot,
                                            std::optional<JobIdentity> job = std::nullopt);

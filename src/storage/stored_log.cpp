@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "storage/damage.hpp"
+#include "storage/data_directory.hpp"
 
 namespace pset {
 
@@ -102,7 +103,9 @@ Result<> StoredLog::replay() {
     dropped_bytes_ = *written - std::min(*written, end_.offset);
     intact_size_ = dropped_bytes_ > 0 ? end_.offset : file_.size();
     ends_in_room_ = end_.offset + dropped_bytes_ + kRecordHeaderBytes <= file_.size();
-    state_.torn = state_.torn || dropped_bytes_ > 0;
+    // The original of a copy may have gone on, and have acknowledged any number of later records.
+    const bool is_copy = birthmark_ != 0 && birthmark_ != birthmark_of(file_.descriptor());
+    state_.torn = state_.torn || dropped_bytes_ > 0 || is_copy;
   });
 }
 
@@ -176,6 +179,7 @@ void StoredLog::extend(const Record& record, uint64_t size) {
 void StoredLog::apply(const Record& record, uint64_t size) {
   const Index base = record.base ? record.base->index : state_.base;
   if (record.job) job_ = record.job;
+  if (record.birthmark != 0) birthmark_ = record.birthmark;
   if (record.base) {
     base_ = *record.base;
     snapshot_parts_ = record.piece_offsets;

@@ -67,6 +67,8 @@ class StoredLog : public LogReader {
   [[nodiscard]] std::unique_ptr<StoredLog> clone() const;
   // Nothing if the file is empty, or its header is damaged.
   [[nodiscard]] const std::optional<log_format::FileHeader>& header() const { return header_; }
+  // That of the file which its last record was written to; 0 if no record says so.
+  [[nodiscard]] uint64_t birthmark() const { return birthmark_; }
   // Where the record after the last intact one belongs.
   [[nodiscard]] log_format::Place end() const { return end_; }
   // How much of the file, as it was opened, is to be kept: through end(), and any room if nothing
@@ -103,6 +105,7 @@ class StoredLog : public LogReader {
   bool ends_in_room_ = false;
   std::string last_record_;
   std::optional<JobIdentity> job_;
+  uint64_t birthmark_ = 0;
   Recovered state_;
   OffsetTable entries_;  // after the base
   std::vector<uint64_t> snapshot_parts_;

@@ -77,6 +77,36 @@ def test_the_manuals_way_to_restore_copies_uses_no_version_again(make_cluster):
     assert create(job, "ice", 1) > 10**6
 
 
+def test_a_copied_log_skips_by_itself_and_only_once(make_cluster):
+    job = Job(make_cluster(), [1]).begin()
+    job.kill(1)
+    copy = shutil.copy(job.dir(1) / "log", job.cluster.folder)
+    job.start(1)
+    assert create(job, "ice", 1) == 1
+    job.kill(1)
+    (job.dir(1) / "log").unlink()
+    shutil.copy(copy, job.dir(1))
+    job.start(1)
+    assert (first := create(job, "ice", 1)) > 10**6
+    job.kill(1)
+    job.start(1)
+    assert create(job, "land", 1) == first
+
+
+def test_recover_skips_though_old_disks_make_a_quorum(make_cluster):
+    job = Job(make_cluster(), [1]).begin()
+    job.kill(1)
+    image = (job.dir(1) / "log").read_bytes()
+    job.start(1)
+    assert create(job, "ice", 1) == 1
+    job.kill(1)
+    (job.dir(1) / "log").write_bytes(image)
+    job.start(1)
+    job.await_latest(1)
+    assert job.pset(1, "recover", "--accept-losing-commits").returncode == 0
+    assert create(job, "ice", 1) > 10**6
+
+
 def test_a_process_follows_a_skip_and_reads_all_versions_on_both_sides(make_cluster):
     job = Job(make_cluster(), [1, 2, 3]).begin()
     made = []

@@ -1,5 +1,6 @@
 #include "sim/operator.hpp"
 
+#include "node/version_skip.hpp"
 #include "sim/violation.hpp"
 
 namespace pset::sim {
@@ -63,9 +64,10 @@ void Operator::release(const Machines& reachable, Duration limit) {
 
 void Operator::recover(Machine through, std::function<bool()> willing) {
   Daemon& daemon = cluster_.daemon(through);
-  if (!daemon.awake() || is_back(through) || !willing()) return;
+  if (!daemon.awake() || !willing()) return;
   timeline_.trace(daemon.name(), "pset recover");
   cluster_.note_forced_recovery();
+  if (is_back(through)) return submit(through, skip_versions(daemon.incarnation(), Term(++skips_)));
   daemon.post([&] { daemon.node().force_recovery(daemon.now()); });
   timeline_.after(kRecoveryInterval,
                   [this, through, willing = std::move(willing)] { recover(through, willing); });

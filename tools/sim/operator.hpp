@@ -19,6 +19,7 @@ class Operator {
   // Returns once no hold is in force, which must be within `limit`.
   void release(const Machines& reachable, Duration limit);
   // `pset recover`: gives its word twice a second until the job is back, or `willing` says no.
+  // Once it is back, it asks for a skip of versions.
   void recover(
       Machine through, std::function<bool()> willing = [] { return true; });
   // Whether that daemon sees a majority in good standing.
@@ -29,6 +30,7 @@ class Operator {
 
   Cluster& cluster_;
   Timeline& timeline_;
+  uint64_t skips_ = 0;
 };
 
 }  // namespace pset::sim

@@ -1,4 +1,5 @@
 // pset recover
+#include <random>
 #include <thread>
 
 #include "agreement/quorum.hpp"
@@ -7,6 +8,7 @@
 #include "cli/daemons.hpp"
 #include "cli/observer.hpp"
 #include "cli/which_run.hpp"
+#include "node/version_skip.hpp"
 
 namespace pset::cli {
 namespace {
@@ -62,26 +64,8 @@ Failure give_up(const admin::Status& status, Duration limit) {
           status.answering, status.roster_size, after};
 }
 
-int recover(const Context& context, const RecoverOptions& options) {
-  if (!options.risk_accepted) {
-    throw Failure(
-        PSET_BAD_ARGUMENT,
-        "recovery goes on without the missing daemons' logs. If those and the empty or old "
-        "disks make half of the roster, it can lose committed versions. "
-        "If the daemons can't be brought back, repeat this with {}",
-        kRiskFlag);
-  }
-  require_meant_run(context.dir);
-  Daemon daemon = must(find_daemon(context.dir));
+void force_quorum(Daemon& daemon, const RecoverOptions& options) {
   auto& [dir, status] = daemon;
-  if (status.job == JobId()) {
-    throw Failure(PSET_NOT_YET, "the daemon in {} has no log; recover from a node that has one",
-                  dir.string());
-  }
-  if (has_quorum(daemon)) {
-    context.out.say({{"forced", false}}, "the job has a quorum; nothing was forced");
-    return kExitOk;
-  }
   const Time start = current_time();
   Time repeat_at = start;
   Time tell_at = start + kProgressInterval;
@@ -102,7 +86,40 @@ int recover(const Context& context, const RecoverOptions& options) {
     std::this_thread::sleep_for(kPollInterval);
     status = must(admin::call(dir, admin::GetStatus{}));
   } while (!is_back(daemon));
-  context.out.say({{"forced", true}}, "the job has a quorum again");
+}
+
+// The logs may be old ones that show no sign of it, so the election may not have skipped.
+void skip(const Daemon& daemon) {
+  std::random_device random;
+  const admin::Submit request{skip_versions(Incarnation(random()), Term(random()))};
+  const Result<admin::Status> done = call_patiently(daemon.dir, request);
+  if (done || done.error().status == PSET_ENDED) return;  // an ended job makes no more versions
+  throw Failure(done.error().status, "version numbers may not have skipped, so repeat this: {}",
+                done.error().message);
+}
+
+int recover(const Context& context, const RecoverOptions& options) {
+  if (!options.risk_accepted) {
+    throw Failure(
+        PSET_BAD_ARGUMENT,
+        "recovery goes on without the missing daemons' logs. If those and the empty or old "
+        "disks make half of the roster, it can lose committed versions. "
+        "If the daemons can't be brought back, repeat this with {}",
+        kRiskFlag);
+  }
+  require_meant_run(context.dir);
+  Daemon daemon = must(find_daemon(context.dir));
+  if (daemon.status.job == JobId()) {
+    throw Failure(PSET_NOT_YET, "the daemon in {} has no log; recover from a node that has one",
+                  daemon.dir.string());
+  }
+  const bool is_forced = !has_quorum(daemon);
+  if (is_forced) force_quorum(daemon, options);
+  skip(daemon);
+  context.out.say({{"forced", is_forced}},
+                  is_forced
+                      ? "the job has a quorum again, and version numbers skip ahead"
+                      : "the job has a quorum; nothing was forced, but version numbers skip ahead");
   return kExitOk;
 }
 
