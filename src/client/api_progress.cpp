@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include <cstdlib>
+#include <vector>
 
 #include "client/handles.hpp"
 #include "local/mapping.hpp"
@@ -20,14 +21,28 @@ ProgressMark sent_mark;
 std::atomic<int32_t> sent_position;
 constexpr std::chrono::nanoseconds kRestBetweenReports = std::chrono::milliseconds(100);
 
+// The launcher's abstract socket, and then the one in the world's folder.
+std::vector<launch::ReportAddress> find_sockets() {
+  const char* const setting = std::getenv(launch::kLauncherVariable);
+  const char* const colon = setting != nullptr ? std::strrchr(setting, ':') : nullptr;
+  if (colon == nullptr) return {};
+  std::vector sockets{launch::report_address(colon + 1)};
+  if (const char* const world_file = std::getenv("PSET_WORLD_FILE")) {
+    std::string path = world_file;
+    path.replace(path.rfind('/') + 1, std::string::npos, launch::kProgressSocket);
+    launch::ReportAddress in_folder{.password = sockets[0].password};
+    path.copy(in_folder.socket.sun_path, sizeof in_folder.socket.sun_path - 1);
+    sockets.push_back(in_folder);
+  }
+  return sockets;
+}
+
 bool send_progress() {
-  static const std::optional<sockaddr_un> kLauncher = []() -> std::optional<sockaddr_un> {
-    const char* const setting = std::getenv(launch::kLauncherVariable);
-    const char* const colon = setting != nullptr ? std::strrchr(setting, ':') : nullptr;
-    return colon != nullptr ? std::optional(launch::report_address(colon + 1)) : std::nullopt;
-  }();
-  return kLauncher &&
-         launch::send_report(*kLauncher, {launch::Report::Kind::kProgress, sent_position});
+  // They are never freed: other threads may report while this one exits.
+  static const auto* const kSockets = new std::vector(find_sockets());
+  return std::ranges::any_of(*kSockets, [](const launch::ReportAddress& address) {
+    return launch::send_report(address, {launch::Report::Kind::kProgress, sent_position});
+  });
 }
 
 Result<> find_mark() {

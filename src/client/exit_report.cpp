@@ -14,7 +14,7 @@ namespace pset {
 namespace {
 
 std::atomic<pid_t> attached = 0;  // a child after fork has not
-sockaddr_un supervisor;
+launch::ReportAddress supervisor;
 
 // Null in a process that has no supervisor. It points at the colon before the socket's name.
 const char* find_socket(const char* setting) {

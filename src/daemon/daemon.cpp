@@ -116,7 +116,7 @@ void Daemon::step(Time now) {
     if (verdict->status != PSET_ENDED) outcome_ = tl::unexpected(*verdict);
     stop(verdict->message);
   }
-  if (end_signs_.empty() && runner_->node().directory().ended()) end_signs_ = show_end(*options_);
+  if (runner_->node().directory().ended() && !std::exchange(shows_end_, true)) show_end(*options_);
   if (stop_request_) follow_stop_request(*stop_request_);
   const bool in_touch = runner_->node().in_touch(now);
   if (in_touch) in_touch_at_ = now;

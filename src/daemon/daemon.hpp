@@ -47,7 +47,7 @@ class Daemon {
   WorkingSet working_set_{loop_};
   std::shared_ptr<const DaemonOptions> options_;  // the disk's thread may outlive the daemon
   std::string note_;                              // the encoded JobNote
-  std::vector<Descriptor> end_signs_;
+  bool shows_end_ = false;
   Logger logger_;
   admin::Counters counters_;
   Handle prepare_;

@@ -164,11 +164,9 @@ Result<> leave_note(const DaemonOptions& options, const DirectoryLock& lock) {
   return leave_job_note(lock.directory(), note);
 }
 
-std::vector<Descriptor> show_end(const DaemonOptions& options) {
-  std::vector<Descriptor> signs;
-  signs.push_back(raise_end_sign(options.self.address));
-  if (options.metrics) signs.push_back(raise_end_sign(*options.metrics));
-  return signs;
+void show_end(const DaemonOptions& options) {
+  raise_end_sign(options.self.address);
+  if (options.metrics) raise_end_sign(*options.metrics);
 }
 
 Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {

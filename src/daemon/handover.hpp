@@ -13,8 +13,8 @@ namespace pset {
 // from there. A job without a name is refused, unless its log is here or the options allow it.
 [[nodiscard]] Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger);
 
-// While these are open, take_over() in the next job's daemon waits for this one.
-[[nodiscard]] std::vector<Descriptor> show_end(const DaemonOptions& options);
+// From now on until this process exits, take_over() in the next job's daemon waits for this one.
+void show_end(const DaemonOptions& options);
 
 // It keeps what an earlier daemon's note has said of the same job.
 [[nodiscard]] JobNote note_for(const DaemonOptions& options, const Result<JobNote>& old);

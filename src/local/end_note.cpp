@@ -72,7 +72,7 @@ bool holds_another_runs_end(const std::filesystem::path& dir, JobId meant) {
   return read_end_note(dir) && (meant == JobId() || !read_end_note(dir, meant));
 }
 
-Descriptor raise_end_sign(Address port) { return raise_sign(sign_for(port)); }
+void raise_end_sign(Address port) { raise_sign(sign_for(port)); }
 
 bool has_end_sign(Address port) { return has_sign(sign_for(port)); }
 

@@ -35,7 +35,7 @@ void adopt_end_note(const std::filesystem::path& dir);
 
 // A daemon holds such a sign for each of its ports from the job's end on, even a provisional one.
 // It then stays only while ranks save their state, so the next job waits for it.
-[[nodiscard]] Descriptor raise_end_sign(Address port);
+void raise_end_sign(Address port);
 [[nodiscard]] bool has_end_sign(Address port);
 
 }  // namespace pset

@@ -25,11 +25,19 @@ constexpr std::array kWarnings{SIGUSR1, SIGUSR2, SIGXCPU, SIGALRM, SIGURG};
 }
 
 // Holds "POSITION:SIZE:WARDEN:SOCKET". SIZE is what MPI_COMM_WORLD's must be, or 0 for any. The
-// last two name sockets, and a task has no WARDEN.
+// last two are sockets, each as "NAME.PASSWORD", and a task has no WARDEN.
 constexpr const char* kLauncherVariable = "PSET_LAUNCHER";
 
 // Holds a folder that lasts as long as the world, for notes on the programs that have been read.
 constexpr const char* kMarksVariable = "PSET_PROGRAM_MARKS";
+
+// The ranks of a world with a limit on progress also have this socket beside $PSET_WORLD_FILE. It
+// is for those in a network namespace of their own, and takes the same password.
+constexpr const char* kProgressSocket = "progress.sock";
+
+// Every user can see an abstract socket's name, and write to it. So the kernel drops each datagram
+// that lacks the password, which only the ranks' environment has.
+using ReportPassword = std::array<char, 16>;
 
 struct Report {
   enum class Kind : uint32_t {
@@ -72,20 +80,32 @@ struct Report {
   // The sender's nearest, in kLinkedToMpi and kLoadsMpi. They may be gone when the report is read.
   std::array<int32_t, 8> ancestors{};
   std::array<char, 16> name{};  // of a command, as the kernel has it
+  ReportPassword password{};
 };
 
-// It is abstract, so nobody's cleaning of a folder removes it. A colon ends the name.
-[[nodiscard]] inline sockaddr_un report_address(const char* socket) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  std::memcpy(&address.sun_path[1], socket,
-              std::min(std::strcspn(socket, ":"), sizeof address.sun_path - 1));
+struct ReportAddress {
+  sockaddr_un socket{.sun_family = AF_UNIX};
+  ReportPassword password{};
+};
+
+// It is abstract, so nobody's cleaning of a folder removes it. A colon ends the text.
+[[nodiscard]] inline ReportAddress report_address(const char* text) {
+  ReportAddress address;
+  const size_t length = std::strcspn(text, ".:");
+  std::memcpy(&address.socket.sun_path[1], text,
+              std::min(length, sizeof address.socket.sun_path - 1));
+  if (text[length] != '.') return address;
+  const char* const password = text + length + 1;
+  std::memcpy(address.password.data(), password,
+              std::min(std::strcspn(password, ":"), address.password.size()));
   return address;
 }
 
 // A socket for each report, since a program may close any descriptor that we would keep. False if
 // nobody listens. It keeps errno, and is safe in a signal handler and after vfork.
-inline bool send_report(const sockaddr_un& address, Report report, int flags = 0) {
+inline bool send_report(const ReportAddress& address, Report report, int flags = 0) {
   const int error = errno;
+  report.password = address.password;
   timespec now{};
   ::clock_gettime(CLOCK_MONOTONIC, &now);  // the preloaded library has no C++ runtime
   report.sent = decltype(report.sent)(std::chrono::seconds(now.tv_sec) +
@@ -94,7 +114,7 @@ inline bool send_report(const sockaddr_un& address, Report report, int flags = 0
   ssize_t sent = 0;
   do {
     sent = ::sendto(socket, &report, sizeof report, MSG_NOSIGNAL | flags,
-                    reinterpret_cast<const sockaddr*>(&address), sizeof address);
+                    reinterpret_cast<const sockaddr*>(&address.socket), sizeof address.socket);
   } while (sent < 0 && errno == EINTR);
   ::close(socket);
   errno = error;

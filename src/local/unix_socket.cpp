@@ -67,11 +67,12 @@ Result<Descriptor> connect_at(const std::filesystem::path& directory, std::strin
   return connect_to({directory, name}, "reach a daemon at " + (directory / name).string());
 }
 
-Descriptor raise_sign(std::string_view name) {
+// Any user can connect, and leave a descriptor there whose closing blocks for as long as they like.
+// The kernel does not let it block a process that is exiting, so only the exit closes a sign.
+void raise_sign(std::string_view name) {
   Descriptor socket = new_socket();
-  if (::bind(socket.get(), SocketAddress(name).get(), sizeof(sockaddr_un)) != 0) return {};
-  ::listen(socket.get(), SOMAXCONN);
-  return socket;
+  if (::bind(socket.get(), SocketAddress(name).get(), sizeof(sockaddr_un)) == 0)
+    ::listen(socket.release(), SOMAXCONN);
 }
 
 bool has_sign(std::string_view name) {

@@ -19,9 +19,9 @@ namespace pset {
 [[nodiscard]] Result<Descriptor> connect_at(const std::filesystem::path& directory,
                                             std::string_view name);
 
-// A sign is a name in no directory, which this user's processes in this network namespace see for
-// as long as its descriptor is open. A sign that can't be raised is only not seen.
-[[nodiscard]] Descriptor raise_sign(std::string_view name);
+// A sign is a name in no directory, which this user's processes in this network namespace see
+// until this process exits. A sign that can't be raised is only not seen.
+void raise_sign(std::string_view name);
 // Each look takes a place in the sign's backlog, so look seldom.
 [[nodiscard]] bool has_sign(std::string_view name);
 

@@ -1,6 +1,7 @@
 // The socket on which one world's processes report to their launcher, from the preloaded library.
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -18,19 +19,25 @@ class Reports {
     Descriptor pidfd;
   };
 
-  [[nodiscard]] static Result<Reports> open();
+  // With a world's `folder`, it also has kProgressSocket there.
+  [[nodiscard]] static Result<Reports> open(const std::filesystem::path& folder = {});
 
   // The value of kLauncherVariable for one rank.
   [[nodiscard]] std::string setting(size_t position, uint32_t world_size) const;
   // Adds this socket to what the launcher's setting() has given.
   void name_as_warden(std::string& setting) const;
-  [[nodiscard]] int descriptor() const { return socket_.get(); }
+  // It is readable when a report has come.
+  [[nodiscard]] int descriptor() const { return (both_ ? both_ : socket_).get(); }
   // Those that have come.
   [[nodiscard]] std::vector<Received> take() const;
 
  private:
-  std::string name_;
+  [[nodiscard]] Result<> listen_in(const std::filesystem::path& folder);
+
+  std::string name_;  // with the password
   Descriptor socket_;
+  Descriptor in_folder_;
+  Descriptor both_;  // an epoll of the two
 };
 
 }  // namespace pset::launch

@@ -83,8 +83,8 @@ bool tell(Report report) {
   const Report::Kind kind = report.kind;
   if (launcher().setting[0] == '\0') return false;
   const bool for_warden = kind == Report::Kind::kLeadsGroup;
-  if (for_warden && launcher().warden.sun_path[1] == '\0') return false;
-  const sockaddr_un address = for_warden ? launcher().warden : launcher().address;
+  if (for_warden && launcher().warden.socket.sun_path[1] == '\0') return false;
+  const launch::ReportAddress& address = for_warden ? launcher().warden : launcher().address;
   if (!is_of_another(kind)) teller = ::getpid();
   report.position = launcher().position;
   if (kind == Report::Kind::kLinkedToMpi || kind == Report::Kind::kLoadsMpi) add_ancestors(report);

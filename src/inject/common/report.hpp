@@ -17,8 +17,8 @@ struct Launcher {
   std::array<char, 128> setting{};  // NAME=VALUE; empty if there is no launcher
   uint32_t position = 0;
   int world_size = 0;
-  sockaddr_un address{};
-  sockaddr_un warden{};
+  launch::ReportAddress address;
+  launch::ReportAddress warden;
 };
 [[nodiscard]] const Launcher& launcher();
 

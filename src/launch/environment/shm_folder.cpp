@@ -22,7 +22,6 @@ constexpr const char* kSharedMemory = "/dev/shm";
 constexpr std::string_view kOurPrefix = "pset-launch-";
 // It is put in such a folder once that is locked.
 constexpr const char* kMark = "made-by-pset-launch";
-constexpr const char* kLastingFolder = "1";
 constexpr uint64_t kLeastRoomBytes = 256 << 10;
 // What a world frees at its end may be taken again at once.
 constexpr Duration kSteadyRoomTime = std::chrono::seconds(1);
@@ -123,8 +122,9 @@ fs::path Scratch::make_folder() {
 }
 
 fs::path Scratch::make_lasting_folder() {
-  mkdirat(lock_.get(), kLastingFolder, 0700);
-  return through_lock(root_ / kLastingFolder);
+  const std::string name = "kept-" + random_name();
+  mkdirat(lock_.get(), name.c_str(), 0700);
+  return through_lock(root_ / name);
 }
 
 Result<> Scratch::put(const fs::path& file, std::string bytes) {

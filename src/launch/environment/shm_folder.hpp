@@ -3,6 +3,7 @@
 // Every user can see its name, and can take that once a logout has removed the folder. So no path
 // that ranks hold can be guessed from the name: a world's folder lies below a secret one, and the
 // lasting folder, whose path shows in ranks' commands, is reached through a descriptor of ours.
+// A container can't follow that, so the lasting folder's own name is secret too.
 #pragma once
 
 #include <filesystem>

@@ -14,6 +14,7 @@
 #include <set>
 
 #include "base/duration.hpp"
+#include "base/text.hpp"
 #include "os/framed_socket.hpp"
 #include "wire/stream.hpp"
 
@@ -131,7 +132,7 @@ int Output::errors_of(size_t slot) {
 }
 
 void Output::say(std::string_view text) const {
-  const std::string line = fmt::format("pset: {}\n", named(text));
+  const std::string line = fmt::format("pset: {}\n", printable(named(text)));
   std::ignore = write(own_errors(), line.data(), line.size());
 }
 

@@ -291,7 +291,7 @@ Duration Crew::longest_wait(Time now) const {
 
 Result<Crew::Kit> Crew::make_kit() {
   Kit kit{scratch_.make_folder()};
-  return Reports::open()
+  return Reports::open(plan_.watch.progress_limit != Duration() ? kit.folder : "")
       .and_then([&](Reports reports) {
         kit.reports = std::move(reports);
         return Permit::create();

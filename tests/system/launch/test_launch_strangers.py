@@ -42,7 +42,7 @@ def report_sockets_of(pid):
 def test_no_socket_has_a_name_that_follows_from_the_launchers(start_world):
     world = start_world("--nodes", 1, layout=ONE_RANK)
     rank, = world.ranks(size=1)
-    present = variables_of(rank["pid"])["PSET_LAUNCHER"].rpartition(":")[2]
+    present = variables_of(rank["pid"])["PSET_LAUNCHER"].rpartition(":")[2].partition(".")[0]
     coming, = eventually(lambda: report_sockets_of(world.launcher_pid(0)) - {present})
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as squatter:
         with as_stranger():
