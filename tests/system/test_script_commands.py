@@ -83,6 +83,16 @@ def test_save_log_refuses_what_would_harm_another_log(cluster):
     assert not (cluster.folder / "x").exists()
 
 
+def test_save_log_keeps_a_longer_copy_of_the_same_job(cluster):
+    shutil.copytree(cluster.node(0), cluster.folder / "early", symlinks=True,
+                    ignore=shutil.ignore_patterns("*.sock"))
+    cluster.json("end", node=0)
+    eventually(lambda: not is_running(cluster.daemon_pid(0)))
+    saved = save(cluster, 0)
+    assert run_pset("save-log", "--dir", cluster.folder / "early", "--as", 0, saved).returncode == 0
+    assert states_of(saved) == ["ended"]
+
+
 def test_init_names_the_address_of_a_daemon_that_is_not_listed(make_cluster):
     job = Job(make_cluster(), [1])
     job.start(1, listen=host(2))
