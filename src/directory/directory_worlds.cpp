@@ -143,6 +143,12 @@ Result<> Directory::apply_worlds(Index index, Duration time, const Change& chang
     with_world(terms.set, [&](WorldRecord& world) { apply_world_version(world, nullptr); });
   }
   apply_commit(worlds_, index, time, change);
+  if (change.skip && change.skip->renews_runs) {
+    for (const auto& [name, record] : worlds_.records()) {
+      if (record.flush.run != 0 && !record.end)
+        with_world(name, [](WorldRecord& world) { world.flush.has_skipped = true; });
+    }
+  }
   if (const auto& drain = change.drain; drain && !drain->crashes.empty())
     with_world(drain->crashes_of,
                [&](WorldRecord& world) { world.state.hand_over(drain->crashes); });

@@ -49,8 +49,11 @@ struct FlushTerms {
   uint32_t keep = 3;            // so many checkpoints stay on disk
   uint32_t width = 256;         // so many nodes write at one time
   uint32_t max_rejections = 5;  // by the program, with no progress between
+  // A resume cuts the list to `keep`, and a trial's suspect counts. It is false before log
+  // format 9.
+  bool is_keep_strict = false;
   [[nodiscard]] bool valid() const { return keep >= 2 && width > 0; }
-  PSET_FIELDS(keep, width, max_rejections)
+  PSET_FIELDS(keep, width, max_rejections, is_keep_strict)
 };
 
 // Why a flush began.
@@ -119,12 +122,21 @@ struct ResumeChosen {
   PSET_FIELDS(world, terms, run, index, checksum, list, is_last_chance)
 };
 
-// A node has read its ranks' files of the checkpoint at that position in the list.
+// One node's word gives no checkpoint up, since its mount or its cache may be at fault.
+enum class Reading : uint8_t {
+  kFinal,
+  kDoubted,  // the node can't read them, or sees a later index, and another node is to look
+  kRefuted   // that other node finds no fault
+};
+
+// A node has read ranks' files of the checkpoint at that position in the list.
 struct ResumeRead {
   uint32_t position = 0;
   Runs ranks;
-  std::string damage;  // empty if they are sound
-  PSET_FIELDS(position, ranks, damage)
+  std::string damage;  // empty if they are sound, or if only the index is in doubt
+  Reading reading = Reading::kFinal;
+  bool is_unreadable = false;  // the disk gives errors, so the files may be sound all the same
+  PSET_FIELDS(position, ranks, damage, reading, is_unreadable)
 };
 
 // The world's own index is on disk, so its ranks may start.

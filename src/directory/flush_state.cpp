@@ -89,9 +89,15 @@ struct Checker {
   }
 
   Result<> operator()(const ResumeRead& read) const {
+    if (!state.resume || state.resume->is_done || state.resume->position != read.position)
+      return require(false, "the world resumes from another checkpoint");
+    const std::optional<ReadInDoubt>& doubt = state.resume->doubt;
+    if (read.reading == Reading::kRefuted)
+      return require(doubt && doubt->ranks == read.ranks, "those ranks are not in doubt");
     return require(
-        state.resume && !state.resume->is_done && state.resume->position == read.position,
-        "the world resumes from another checkpoint");
+        read.reading != Reading::kDoubted ||
+            (!doubt && !read.ranks.empty() && !state.resume->refuted.contains_any(read.ranks)),
+        "a doubt is open, or this one is refuted");
   }
 
   Result<> operator()(const Resumed& /*resumed*/) const {
@@ -208,7 +214,10 @@ struct Applier {
     state.terms = chosen.terms;
     // A flush that a rejection has cut short may have written its index, and so have pushed out the
     // checkpoint to go back to. Nothing that the log lists has been pruned.
-    for (const Flushed& one : state.list) add_once(chosen.list, one);
+    // In a new run the log may be an old one, and only the disk counts.
+    if (chosen.run == state.run) {
+      for (const Flushed& one : state.list) add_once(chosen.list, one);
+    }
     std::erase_if(chosen.list, [&](const Flushed& one) {
       return (state.is_rejecting && state.rejection && one.number >= state.rejection->from) ||
              (state.trial && state.trial->is_passed && is_suspect(state, one));
@@ -218,13 +227,24 @@ struct Applier {
       state.trial = {chosen.list[0]};
     }
     const IndexName name{chosen.run, chosen.world, ++state.serial};
-    state.resume = {std::move(chosen), name};
+    std::optional<NodeId> doubter;
+    if (state.is_resuming())
+      doubter = resume().doubt ? resume().doubt->node : resume().earlier_doubter;
+    state.resume = {.chosen = std::move(chosen), .name = name, .earlier_doubter = doubter};
     skip_suspect();
   }
 
   void operator()(const ResumeRead& read) const {
+    if (read.reading == Reading::kDoubted)
+      return void(resume().doubt = {node, read.ranks, read.damage});
+    if (read.reading == Reading::kRefuted) {
+      resume().doubt.reset();
+      return resume().refuted.add(read.ranks);
+    }
     if (read.damage.empty()) return resume().read.add(read.ranks);
-    resume().read = {};
+    if (read.is_unreadable) resume().unreadable.push_back(read.position);
+    resume().read = resume().refuted = {};
+    resume().doubt.reset();
     resume().damage = read.damage;
     ++resume().position;
     skip_suspect();
@@ -234,7 +254,7 @@ struct Applier {
     const Flushed* candidate = resume().candidate();
     state.current = candidate ? std::optional(candidate->number) : std::nullopt;
     set_list(state.list_after_resume());
-    state.run = resume().name.run;
+    if (std::exchange(state.run, resume().name.run) != resume().name.run) state.has_skipped = false;
     state.unflushed.reset();
     state.given_up_by.reset();
     state.is_rejecting = false;
@@ -293,8 +313,9 @@ void FlushState::upgrade() {
 
 FlushState FlushState::excerpt_for(NodeId node) const {
   FlushState excerpt{
-      terms,   run,    serial,    list,         current,    unflushed,        flushed, std::nullopt,
-      failure, resume, rejection, is_rejecting, rejections, highest_rejected, trial,   given_up_by};
+      terms,        run,         serial,     list,      current,      unflushed,  flushed,
+      std::nullopt, failure,     resume,     rejection, is_rejecting, rejections, highest_rejected,
+      trial,        given_up_by, has_skipped};
   if (!open) return excerpt;
   const ShareClaim* own = open->claim_of(node);
   excerpt.open = {open->commit,
@@ -349,7 +370,9 @@ std::vector<Flushed> FlushState::list_after_flush(const std::string& manifest) c
   }
   const int64_t number = open->commit.id.number;
   std::vector<Flushed> next{{open->folder, number, open->commit.ranks, manifest}};
-  uint32_t room = terms.value_or(FlushTerms()).keep - 1;
+  const FlushTerms limits = terms.value_or(FlushTerms());
+  const bool counts_suspect = limits.is_keep_strict && trial && number <= trial->suspect.number;
+  uint32_t room = limits.keep - (counts_suspect ? 2 : 1);
   for (const Flushed& one : list) {
     if (is_suspect(*this, one)) {
       if (number <= one.number) next.push_back(one);
@@ -363,10 +386,15 @@ std::vector<Flushed> FlushState::list_after_flush(const std::string& manifest) c
 
 std::vector<Flushed> FlushState::list_after_resume() const {
   PSET_ASSERT(resume.has_value());
+  const FlushTerms& limits = resume->chosen.terms;
   std::vector<Flushed> next;
-  for (size_t position = 0; position < resume->chosen.list.size(); ++position) {
+  for (uint32_t position = 0; position < resume->chosen.list.size(); ++position) {
     const Flushed& one = resume->chosen.list[position];
-    if (position >= resume->position || is_suspect(*this, one)) next.push_back(one);
+    const bool has_room = !limits.is_keep_strict || next.size() < limits.keep;
+    const bool is_given_up =
+        position < resume->position && std::ranges::count(resume->unreadable, position) == 0;
+    if (position == resume->position || is_suspect(*this, one) || (has_room && !is_given_up))
+      next.push_back(one);
   }
   return next;
 }

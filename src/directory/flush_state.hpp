@@ -62,6 +62,14 @@ struct FailedFlush {
   PSET_FIELDS(serial, id, occasion, why, node, may_be_listed, is_lasting)
 };
 
+// What a node has reported as Reading::kDoubted.
+struct ReadInDoubt {
+  NodeId node;
+  Runs ranks;
+  std::string damage;
+  PSET_FIELDS(node, ranks, damage)
+};
+
 struct Resume {
   ResumeChosen chosen;    // its list lacks what is rejected
   IndexName name;         // of the world's own index
@@ -69,12 +77,19 @@ struct Resume {
   RankRanges read;
   std::string damage;  // the last that was found
   bool is_done = false;
+  std::optional<ReadInDoubt> doubt;
+  RankRanges refuted;                // their nodes are to blame if they fail at this position again
+  std::vector<uint32_t> unreadable;  // positions that were passed over, and stay in the list
+  // It had a doubt in the resume before, which did not end. A world of one node has no other
+  // witness.
+  std::optional<NodeId> earlier_doubter;
 
   // Null if none is left.
   [[nodiscard]] const Flushed* candidate() const {
     return position < chosen.list.size() ? &chosen.list[position] : nullptr;
   }
-  PSET_FIELDS(chosen, name, position, read, damage, is_done)
+  PSET_FIELDS(chosen, name, position, read, damage, is_done, doubt, refuted, unreadable,
+              earlier_doubter)
 };
 
 // The world tries an earlier checkpoint, since it has crashed again and again after this one.
@@ -102,6 +117,7 @@ struct FlushState {
   std::optional<int64_t> highest_rejected;
   std::optional<CheckpointTrial> trial;
   std::optional<NodeId> given_up_by;  // if the debt is given up, until the next flush or debt
+  bool has_skipped = false;           // the job's versions, since the last resume
 
   // Why the log must not take the note. Whether a world that it names runs is the caller's to ask.
   [[nodiscard]] Result<> check(const FlushNote& note) const;
@@ -140,7 +156,8 @@ struct FlushState {
   [[nodiscard]] std::optional<End> loss() const;
 
   PSET_FIELDS(terms, run, serial, list, current, unflushed, flushed, open, failure, resume,
-              rejection, is_rejecting, rejections, highest_rejected, trial, given_up_by)
+              rejection, is_rejecting, rejections, highest_rejected, trial, given_up_by,
+              has_skipped)
 };
 
 // Whether the list has a checkpoint with a lower number that a world may go back to by itself. What

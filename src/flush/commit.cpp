@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 
 #include "directory/flush_state.hpp"
 
@@ -78,26 +79,81 @@ Error explain_no_index(Disk& disk) {
   return {kDamaged, "it has checkpoints but no index, which may have been purged"};
 }
 
+bool lists(const std::vector<Flushed>& list, const std::string& folder) {
+  return std::ranges::count(list, folder, &Flushed::folder) > 0;
+}
+
+// Whether the job holds the run. A run that is missing is nobody's. Release 0.7.0 wrote only the
+// id.
+Result<bool> holds(Disk& disk, const std::string& job, uint64_t run) {
+  const Result<std::string> holder = disk.read(path_of_run(run));
+  if (!holder && holder.error().status != PSET_NOT_FOUND) return tl::unexpected(holder.error());
+  return holder == job + "\n" || holder == job.substr(0, job.find(' ')) + "\n";
+}
+
+// A flush that has failed may yet link its index, however late. So its name is first taken by a
+// copy of the newest index. With that in place, no index has ever listed the folder, and none ever
+// will.
+void remove_failed(Disk& disk, const Tenure& tenure, IndexName name, const std::string& folder) {
+  const Result<Findings> newest = read_newest_index(disk);
+  if (!newest || newest->index > name || lists(newest->list, folder)) return;
+  if (newest->index == name || write_index(disk, tenure, name, newest->list)) disk.remove(folder);
+}
+
+// A file is named by its first rank and its claim's number. This claim was made only after each
+// earlier one for any of its ranks had been given up.
+void remove_lapsed(Disk& disk, const WriteShare& task) {
+  const std::optional<ShareName> own = parse_share_name(task.name);
+  for (const std::string& name : disk.list(task.folder).value_or(Names())) {
+    const std::optional<ShareName> other = parse_share_name(name);
+    if (own && other && other->claim < own->claim &&
+        std::ranges::count(task.ranks, other->first_rank, &RankFolder::rank) > 0) {
+      disk.remove(task.folder + "/" + name);
+    }
+  }
+}
+
 }  // namespace
 
+// A job that is running may prune the index between the listing and the read.
 Result<Findings> read_newest_index(Disk& disk) {
-  const Result<std::optional<IndexName>> newest = newest_name(disk);
-  if (!newest) return tl::unexpected(newest.error());
-  const std::optional<IndexName> name = *newest;
-  if (!name) return tl::unexpected(explain_no_index(disk));
-  const Result<std::string> text = disk.read(path_of(*name));
-  if (!text && text.error().status == PSET_NOT_FOUND)
-    return fail(kChanged, "{} has just been removed", path_of(*name));
+  std::optional<IndexName> name;
+  Result<std::string> text = fail(PSET_NOT_FOUND, "");
+  while (!text && text.error().status == PSET_NOT_FOUND) {
+    const Result<std::optional<IndexName>> newest = newest_name(disk);
+    if (!newest) return tl::unexpected(newest.error());
+    if (!*newest) return tl::unexpected(explain_no_index(disk));
+    if (std::exchange(name, *newest) == *newest)
+      return fail(PSET_SYSTEM_ERROR, "{}, though it is listed", text.error().message);
+    text = disk.read(path_of(name.value_or(IndexName())));
+  }
+  PSET_ASSERT(name.has_value());
   const Result<Catalog> catalog = text.and_then(parse_index);
   if (!catalog)
     return fail(catalog.error().status, "{}: {}", path_of(*name), catalog.error().message);
   return Findings{*name, checksum_of(*text), catalog->list};
 }
 
+Result<> check_listed(Disk& disk, const std::string& folder, const std::string& name) {
+  for (const auto& [above, below] :
+       {std::pair<std::string, std::string>{".", folder}, {folder, name}}) {
+    disk.refresh(above);
+    const Result<Names> names = disk.list(above);
+    if (!names) return tl::unexpected(names.error());
+    if (std::ranges::count(*names, below) == 0)
+      return fail(kDamaged, "{}/{} is missing", folder, name);
+  }
+  return {};
+}
+
 Result<Manifest> read_manifest(Disk& disk, const Flushed& checkpoint) {
   const std::string path = checkpoint.folder + "/" + kManifestName;
-  const Result<std::string> text = disk.read(path);
-  if (!text && text.error().status == PSET_NOT_FOUND) return fail(kDamaged, "{} is missing", path);
+  Result<std::string> text = disk.read(path);
+  if (!text && text.error().status == PSET_NOT_FOUND) {
+    text = check_listed(disk, checkpoint.folder, kManifestName).and_then([&] {
+      return disk.read(path);
+    });
+  }
   if (text && checksum_of(*text) != checkpoint.manifest)
     return fail(kDamaged, "{} has a wrong checksum", path);
   Result<Manifest> manifest = text.and_then(parse_manifest);
@@ -109,9 +165,9 @@ Result<Manifest> read_manifest(Disk& disk, const Flushed& checkpoint) {
 Result<> check_tenure(Disk& disk, const Tenure& tenure) {
   const Result<uint64_t> last = last_run(disk);
   if (!last) return tl::unexpected(last.error());
-  const Result<std::string> holder = disk.read(path_of_run(tenure.run));
-  if (!holder && holder.error().status != PSET_NOT_FOUND) return tl::unexpected(holder.error());
-  if (holder != tenure.job + "\n") {
+  const Result<bool> is_held = holds(disk, tenure.job, tenure.run);
+  if (!is_held) return tl::unexpected(is_held.error());
+  if (!*is_held) {
     return fail(PSET_SYSTEM_ERROR, "it lacks this job's {}; it was removed, or is not shared",
                 path_of_run(tenure.run));
   }
@@ -119,25 +175,47 @@ Result<> check_tenure(Disk& disk, const Tenure& tenure) {
 }
 
 Result<> check_index(Disk& disk, IndexName name, const std::string& checksum) {
-  std::ignore = disk.list(kIndexFolder);  // this node may have cached that the name is missing
+  // The listing comes first, since this node may have cached that the name is missing.
+  const std::optional<IndexName> newest = newest_name(disk).value_or(std::nullopt);
   const Result<std::string> text = disk.read(path_of(name));
   if (!text && text.error().status != PSET_NOT_FOUND) return tl::unexpected(text.error());
   if (text && checksum_of(*text) == checksum) return {};
-  return fail(PSET_SYSTEM_ERROR, "it lacks the {} that rank 0's node sees; all nodes must share it",
-              path_of(name));
+  return fail(!text && newest > name ? kChanged : PSET_SYSTEM_ERROR,
+              "it lacks the {} that rank 0's node sees; all nodes must share it", path_of(name));
 }
 
-// A job that has its run must find that again, or an emptied folder would pass for a new one.
+// Files also go missing when the mount does, or when an earlier job prunes them. Such a job removes
+// the index first.
+Result<Findings> read_chosen(Disk& disk, const Restore& task,
+                             const std::function<Result<Findings>()>& read) {
+  const auto sees_index = [&] { return check_index(disk, task.index, task.checksum); };
+  if (const Result<> sees = sees_index(); !sees) return tl::unexpected(sees.error());
+  Result<Findings> found = task.checkpoint ? read() : Findings();
+  if (found) return found;
+  if (found.error().status == kOutage) found.error().status = kUnreadable;
+  return sees_index().and_then([&] { return found; });
+}
+
+// A job that has its run must find that again, or an emptied folder would pass for a new one. Only
+// entries that its log has lost, or a resume that did not end, can have given it a later run.
 Result<Findings> survey(Disk& disk, const Survey& task) {
   const Tenure& tenure = task.tenure;
   const Result<uint64_t> last = last_run(disk);
   if (!last) return tl::unexpected(last.error());
-  if (const Result<> held = tenure.run != 0 ? check_tenure(disk, tenure) : Result<>(); !held)
-    return tl::unexpected(held.error());
+  if (tenure.run != 0) {
+    const Result<bool> has_later = *last > tenure.run ? holds(disk, tenure.job, *last) : false;
+    const Result<> held = has_later.and_then([&](bool has) {
+      return check_tenure(disk, {tenure.job, has ? *last : tenure.run});
+    });
+    if (!held) return tl::unexpected(held.error());
+  }
   Result<Findings> found = read_newest_index(disk);
   if (!found && found.error().status == PSET_NOT_FOUND && tenure.run == 0)
     found = begin_folder(disk, tenure.job);
-  if (found) found->run = tenure.run != 0 ? tenure.run : std::max(*last, found->index.run) + 1;
+  if (!found) return found;
+  const bool keeps_run =
+      tenure.run != 0 && *last == tenure.run && !task.has_skipped && found->index < task.next;
+  found->run = keeps_run ? tenure.run : std::max(*last, found->index.run) + 1;
   return found;
 }
 
@@ -189,16 +267,34 @@ Result<Findings> relist(Disk& disk, const Relist& task) {
 
 // Every later index is made from this one's list, or adds folders with higher names.
 Result<Findings> prune(Disk& disk, const Prune& task) {
+  if (const Result<> held = check_tenure(disk, task.tenure); !held)
+    return tl::unexpected(held.error());
   for (const std::string& name : disk.list(kIndexFolder).value_or(Names())) {
     if (const std::optional<IndexName> index = parse_index_name(name); index && *index < task.name)
       disk.remove(path_of(*index));
   }
   for (const std::string& name : disk.list(".").value_or(Names())) {
     const std::optional<IndexName> index = parse_folder_name(name);
-    if (index && *index < task.name && std::ranges::count(task.list, name, &Flushed::folder) == 0)
-      disk.remove(name);
+    if (index && *index < task.name && !lists(task.list, name)) disk.remove(name);
   }
   return Findings();
+}
+
+// Every writer does this, so that none begins while another is still making the room. Mostly there
+// is nothing to remove, and it takes two listings.
+void make_room(Disk& disk, const WriteShare& task) {
+  const std::optional<IndexName> own = parse_folder_name(task.folder);
+  std::map<IndexName, std::string> leftovers;
+  for (const std::string& folder : disk.list(".").value_or(Names())) {
+    const std::optional<IndexName> name = parse_folder_name(folder);
+    if (name && name < own && !lists(task.earlier.list, folder)) leftovers.emplace(*name, folder);
+  }
+  if (!leftovers.empty() && leftovers.begin()->first < task.earlier.name)
+    std::ignore = prune(disk, task.earlier);
+  for (const auto& [name, folder] : leftovers) {
+    if (name > task.earlier.name) remove_failed(disk, task.tenure, name, folder);
+  }
+  remove_lapsed(disk, task);
 }
 
 }  // namespace pset::flush

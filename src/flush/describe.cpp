@@ -15,7 +15,12 @@ std::string describe(const FlushNote& note, const FlushState& after) {
                ? fmt::format("the world goes on from checkpoint {} on disk", *after.current)
                : "the world starts from the beginning";
   }
-  if (const auto* read = std::get_if<ResumeRead>(&note.what)) return read->damage;
+  if (const auto* read = std::get_if<ResumeRead>(&note.what)) {
+    if (read->reading == Reading::kRefuted)
+      return fmt::format("another node finds no fault with ranks {}", format_ranges(read->ranks));
+    const bool is_doubt = read->reading == Reading::kDoubted && !read->damage.empty();
+    return is_doubt ? "another node is to check " + read->damage : read->damage;
+  }
   const auto* given = std::get_if<ShareGivenUp>(&note.what);
   if (given && after.open)
     return given->why.empty() ? "" : "a node could not write its share: " + given->why;

@@ -8,7 +8,8 @@
 
 namespace pset::flush {
 
-// A call fails with PSET_NOT_FOUND if the path is not there, and otherwise with PSET_SYSTEM_ERROR.
+// A call fails with PSET_NOT_FOUND if the path is not there, with kOutage if a server or a device
+// has failed, and otherwise with PSET_SYSTEM_ERROR.
 class Disk {
  public:
   Disk() = default;
@@ -16,7 +17,9 @@ class Disk {
   Disk& operator=(const Disk&) = delete;
   virtual ~Disk() = default;
 
-  // The names in a folder, as they are now, whatever this node has cached.
+  // Makes this node forget what it has cached of a folder's names.
+  virtual void refresh(const std::string& /*folder*/) {}
+  // The names in a folder. Those of the runs and the indexes are always refreshed first.
   [[nodiscard]] virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
   [[nodiscard]] virtual Result<std::string> read(const std::string& path) = 0;
   [[nodiscard]] virtual Result<uint64_t> size_of(const std::string& path) = 0;

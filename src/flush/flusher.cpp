@@ -14,6 +14,14 @@ Duration turn_of(NodeId node, const Launcher& launcher) {
   return milliseconds(300) + node.value % 64 * milliseconds(20);
 }
 
+// The name of the last index that the log has confirmed, or a lower one.
+IndexName confirmed_index(const FlushState& log) {
+  IndexName name = log.resume && log.resume->is_done ? log.resume->name : IndexName{log.run};
+  for (const Flushed& one : log.list)
+    name = std::max(name, parse_folder_name(one.folder).value_or(name));
+  return name;
+}
+
 // True once `holds` has been true at every call for `delay`.
 bool has_lasted(bool holds, std::optional<Duration>& since, Duration now, Duration delay) {
   since = holds ? since.value_or(now) : std::optional<Duration>();
@@ -84,7 +92,7 @@ void Flusher::clear_up(const Facts& facts, const Share& share) {
       effects_.emplace_back(
           Say{fmt::format("checkpoint {} is on disk, in {}", log.list[0].number, options_.folder)});
     }
-    task_.start(Prune{share.name, log.list}, effects_);
+    task_.start(Prune{share.name, log.list, {facts.job, share.name.run}}, effects_);
   } else if (log.failure && log.failure->serial == share.serial && !log.failure->may_be_listed &&
              !share.files.empty()) {
     task_.start(Discard{share.folder, share.files}, effects_);
@@ -123,8 +131,11 @@ void Flusher::serve_claim(const Facts& facts, const OpenFlush& open, const Share
       return task_.start(Relist{tenure, open.name, std::move(list)}, effects_);
     return task_.start(CommitFlush{tenure, open.name, std::move(list), open.files}, effects_);
   }
-  WriteShare write{tenure, open.folder,
-                   fmt::format("{}-{}.tar", claim.ranks[0].first, claim.number)};
+  WriteShare write{tenure,
+                   open.folder,
+                   to_string(ShareName{claim.ranks[0].first, claim.number}),
+                   {},
+                   {confirmed_index(facts.log), facts.log.list, tenure}};
   for_each_number(claim.ranks, [&](uint32_t rank) { write.ranks.push_back({rank}); });
   share.files.push_back(write.name);
   task_.start(std::move(write), effects_);

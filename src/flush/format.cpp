@@ -184,8 +184,7 @@ Result<Manifest> parse_manifest(std::string_view text) {
                   parse_ranges(one.at("ranks").get<std::string>()).value_or(Runs()),
                   number_in<uint64_t>(one.at("bytes")), number_in<uint64_t>(one.at("table_offset")),
                   one.at("table_checksum").get<std::string>()});
-      require(is_plain_name(file.name) && !file.ranks.empty() && file.table_offset < file.bytes &&
-              file.bytes - file.table_offset <= kMaxTextBytes);
+      require(is_plain_name(file.name) && !file.ranks.empty() && file.table_offset < file.bytes);
       for_each_number(file.ranks, [&](uint32_t rank) {
         require(rank < seen.size() && !seen[rank]);
         seen[rank] = true;
@@ -221,6 +220,19 @@ Result<Table> parse_table(std::string_view text) {
     }
     return table;
   });
+}
+
+std::string to_string(const ShareName& name) {
+  return fmt::format("{}-{}.tar", name.first_rank, name.claim);
+}
+
+std::optional<ShareName> parse_share_name(std::string_view name) {
+  const size_t dash = name.find('-');
+  if (dash == std::string_view::npos) return std::nullopt;
+  const ShareName parsed{
+      number_from<uint32_t>(name.substr(0, dash)).value_or(0),
+      number_from<uint64_t>(name.substr(dash + 1, name.find('.') - dash - 1)).value_or(0)};
+  return to_string(parsed) == name ? std::optional(parsed) : std::nullopt;
 }
 
 std::optional<IndexName> parse_index_name(std::string_view name) {

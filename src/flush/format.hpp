@@ -10,7 +10,7 @@
 namespace pset::flush {
 
 constexpr uint64_t kFormat = 1;
-constexpr size_t kMaxTextBytes = size_t{64} << 20;  // of an index, a manifest or a table
+constexpr size_t kMaxTextBytes = size_t{64} << 20;  // of an index or a manifest
 constexpr const char* kTableName = "pset-table.json";
 
 // What an error's status says about the folder. After any other, the same work may yet succeed.
@@ -18,6 +18,8 @@ constexpr pset_status kDamaged = PSET_BAD_ARGUMENT;
 constexpr pset_status kMisfit = PSET_CONFLICT;       // it is of another world, or a later format
 constexpr pset_status kOvertaken = PSET_SUPERSEDED;  // a later job has taken the folder over
 constexpr pset_status kChanged = PSET_NOT_YET;       // since the newest index was read
+constexpr pset_status kOutage = PSET_UNREACHABLE;    // a server or a device gives errors
+constexpr pset_status kUnreadable = PSET_UNKNOWN;  // only a checkpoint's own files give such errors
 
 // XXH128.
 class Hasher {
@@ -70,6 +72,14 @@ using Table = std::vector<TableRow>;
 [[nodiscard]] Result<Manifest> parse_manifest(std::string_view text);
 [[nodiscard]] std::string format_table(const Table& table);
 [[nodiscard]] Result<Table> parse_table(std::string_view text);
+
+// A tar file of a flush is named "16-3.tar".
+struct ShareName {
+  uint32_t first_rank = 0;
+  uint64_t claim = 0;  // its number in the flush
+};
+[[nodiscard]] std::string to_string(const ShareName& name);
+[[nodiscard]] std::optional<ShareName> parse_share_name(std::string_view name);
 
 // Nothing unless it is written as to_string() writes it.
 [[nodiscard]] std::optional<IndexName> parse_index_name(std::string_view name);

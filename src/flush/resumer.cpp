@@ -13,6 +13,20 @@ constexpr int kFailure = 1;
 constexpr int kBadInput = 2;
 constexpr const char* kHowToMend = "; pset unpack and pset pack can divide its files anew";
 
+Restore restore_of(const Resume& resume, const Runs& ranks) {
+  Restore restore{resume.chosen.index, resume.chosen.checksum};
+  if (const Flushed* candidate = resume.candidate()) restore.checkpoint = *candidate;
+  for_each_number(ranks, [&](uint32_t rank) { restore.ranks.push_back({rank}); });
+  return restore;
+}
+
+// A doubt is checked by the node that has the lowest of the other ranks.
+uint32_t checker_of(const ReadInDoubt& doubt) {
+  RankRanges ranks;
+  ranks.add(doubt.ranks);
+  return ranks.first_gap();
+}
+
 }  // namespace
 
 std::vector<Effect> Resumer::step(const Facts& facts) {
@@ -33,23 +47,26 @@ std::vector<Effect> Resumer::step(const Facts& facts) {
 
 void Resumer::choose(const Facts& facts) {
   const uint64_t serial = facts.log.serial;
-  const auto found = run(facts, {Stage::kSurveying, serial}, Survey{{facts.job, facts.log.run}});
+  const auto found = run(facts, {Stage::kSurveying, serial},
+                         Survey{{facts.job, facts.log.run},
+                                {facts.log.run, start_.world, serial + 1},
+                                facts.log.has_skipped});
   if (!found) return;
   if (!*found) {
-    if (found->error().status == kChanged) return void(step_ = {});
     return end_job(found->error().status == kOvertaken ? kResultsLost : kFailure,
                    explain(found->error(), facts, options_));
   }
   const Findings& newest = **found;
+  FlushTerms terms = options_.terms;
+  terms.is_keep_strict = true;
   const bool tries_earlier = start_.is_last_chance && !newest.list.empty() &&
                              has_one_before(newest.list[0].number, newest.list);
   effects_.emplace_back(
-      Submit{{serial, ResumeChosen{start_.world, options_.terms, newest.run, newest.index,
-                                   newest.checksum, newest.list, tries_earlier}}});
+      Submit{{serial, ResumeChosen{start_.world, terms, newest.run, newest.index, newest.checksum,
+                                   newest.list, tries_earlier}}});
 }
 
 void Resumer::follow(const Facts& facts, const Resume& resume) {
-  const uint64_t serial = facts.log.serial;
   const Flushed* candidate = resume.candidate();
   if (is_root() && std::exchange(told_damage_, resume.damage) != resume.damage)
     effects_.emplace_back(Say{resume.damage});
@@ -67,30 +84,91 @@ void Resumer::follow(const Facts& facts, const Resume& resume) {
         fmt::format("checkpoint {} in {} is of {} ranks, and the world has {}{}", candidate->number,
                     options_.folder, candidate->ranks, start_.size, kHowToMend));
   }
-  if (!resume.read.contains(start_.ranks[0])) {
-    Restore restore{resume.chosen.index, resume.chosen.checksum};
-    if (candidate) restore.checkpoint = *candidate;
-    for (const uint32_t rank : start_.ranks) restore.ranks.push_back({rank});
-    const auto read = run(facts, {Stage::kReading, serial, resume.position}, std::move(restore));
-    if (!read) return;
-    const std::string why =
-        *read ? ""
-              : fmt::format("checkpoint {} in {}", candidate ? candidate->number : 0,
-                            explain(read->error(), facts, options_));
-    if (!*read && read->error().status == kMisfit) return end_job(kBadInput, why + kHowToMend);
-    effects_.emplace_back(
-        Submit{{serial, ResumeRead{resume.position, to_runs(start_.ranks), why}}});
-  } else if (is_root() && resume.read.first_gap() >= start_.size) {
-    const auto adopted = run(facts, {Stage::kAdopting, serial},
-                             Adopt{{facts.job, resume.name.run},
-                                   resume.chosen.index,
-                                   resume.name,
-                                   facts.log.list_after_resume()});
-    if (adopted && *adopted) effects_.emplace_back(Submit{{serial, Resumed{}}});
-    if (!adopted || *adopted) return;
-    if (adopted->error().status == kChanged) return void(outdated_ = serial);
-    end_job(kResultsLost, explain(adopted->error(), facts, options_));
+  if (is_root() && (resume.read.first_gap() >= start_.size || replaced_ == facts.log.serial))
+    return adopt(facts, resume);
+  if (resume.doubt && std::ranges::binary_search(start_.ranks, checker_of(*resume.doubt)))
+    return check(facts, resume, *resume.doubt);
+  if (!resume.read.contains(start_.ranks[0])) read(facts, resume);
+}
+
+void Resumer::read(const Facts& facts, const Resume& resume) {
+  const uint64_t serial = facts.log.serial;
+  const Runs ranks = to_runs(start_.ranks);
+  const bool is_refuted = resume.refuted.contains(start_.ranks[0]);
+  const auto outcome = run(facts, {Stage::kReading, serial, resume.position, 0, is_refuted},
+                           restore_of(resume, ranks));
+  if (!outcome) return;
+  if (*outcome)
+    return void(effects_.emplace_back(Submit{{serial, ResumeRead{resume.position, ranks}}}));
+  const Error& error = outcome->error();
+  const std::string why = describe(facts, resume, error);
+  if (error.status == kMisfit) return end_job(kBadInput, why + kHowToMend);
+  if (error.status == kChanged && is_root()) return void(replaced_ = serial);
+  if (is_refuted) return note_trouble(facts, error);
+  if (start_.ranks.size() == start_.size) return judge_alone(facts, resume, error);
+  if (resume.doubt) return;
+  const ResumeRead doubt{resume.position, ranks, error.status == kChanged ? "" : why,
+                         Reading::kDoubted};
+  effects_.emplace_back(Submit{{serial, doubt}});
+}
+
+// The second node of a world that has only one is the spare that takes its place.
+void Resumer::judge_alone(const Facts& facts, const Resume& resume, const Error& error) {
+  const Runs ranks = to_runs(start_.ranks);
+  const std::string why = describe(facts, resume, error);
+  if (must_stay_ || resume.earlier_doubter.value_or(facts.self) != facts.self)
+    return condemn(facts, resume, ranks, error);
+  if (resume.doubt) return give_way(facts, why);
+  effects_.emplace_back(
+      Submit{{facts.log.serial, ResumeRead{resume.position, ranks, why, Reading::kDoubted}}});
+}
+
+// If the node in doubt has seen a later index, the one that checks has rank 0.
+void Resumer::check(const Facts& facts, const Resume& resume, const ReadInDoubt& doubt) {
+  const uint64_t serial = facts.log.serial;
+  Restore task = restore_of(resume, doubt.ranks);
+  task.only_checks = true;
+  if (doubt.damage.empty()) task.checkpoint.reset();
+  const auto outcome = run(facts, {Stage::kChecking, serial, resume.position, doubt.ranks[0].first},
+                           std::move(task));
+  if (!outcome) return;
+  const pset_status status = *outcome ? PSET_OK : outcome->error().status;
+  if (status == kChanged && is_root()) return void(replaced_ = serial);
+  if (status == kDamaged || status == kUnreadable)
+    return condemn(facts, resume, doubt.ranks, outcome->error());
+  effects_.emplace_back(
+      Submit{{serial, ResumeRead{resume.position, doubt.ranks, "", Reading::kRefuted}}});
+}
+
+// A server that has some of the files may only be restarting, so errors must last.
+void Resumer::condemn(const Facts& facts, const Resume& resume, const Runs& ranks,
+                      const Error& error) {
+  const std::string why = describe(facts, resume, error);
+  const bool is_unreadable = error.status == kUnreadable;
+  if (is_unreadable && !unreadable_since_) unreadable_since_ = facts.now;
+  if (is_unreadable && facts.now - unreadable_since_.value_or(facts.now) <
+                           std::min(kLongestUnreadable, options_.limit)) {
+    complain(why);
+    return try_again(facts);
   }
+  effects_.emplace_back(Submit{
+      {facts.log.serial, ResumeRead{resume.position, ranks, why, Reading::kFinal, is_unreadable}}});
+}
+
+// If an earlier job has replaced the chosen index, this fails. It takes the run all the same, which
+// stops that job's flushes, so the next choice stands.
+void Resumer::adopt(const Facts& facts, const Resume& resume) {
+  const uint64_t serial = facts.log.serial;
+  const auto adopted = run(facts, {Stage::kAdopting, serial},
+                           Adopt{{facts.job, resume.name.run},
+                                 resume.chosen.index,
+                                 resume.name,
+                                 facts.log.list_after_resume()});
+  if (!adopted) return;
+  if (replaced_ == serial || (!*adopted && adopted->error().status == kChanged))
+    return void(outdated_ = serial);
+  if (!*adopted) return end_job(kResultsLost, explain(adopted->error(), facts, options_));
+  effects_.emplace_back(Submit{{serial, Resumed{}}});
 }
 
 void Resumer::start_ranks(const Facts& facts, const Resume& resume) {
@@ -113,38 +191,62 @@ void Resumer::start_ranks(const Facts& facts, const Resume& resume) {
 }
 
 std::optional<Result<Findings>> Resumer::run(const Facts& facts, Step step, Task task) {
-  if (std::exchange(step_, step) != step) task_.clear(effects_);
+  if (std::exchange(step_, step) != step) {
+    task_.clear(effects_);
+    unreadable_since_.reset();
+  }
   std::optional<Result<Findings>> outcome = task_.outcome();
   if (!outcome) {
     if (!task_.is_running() && facts.now >= retry_at_) task_.start(std::move(task), effects_);
     return std::nullopt;
   }
   const pset_status status = *outcome ? PSET_OK : outcome->error().status;
-  if (std::ranges::count(std::array{PSET_OK, kDamaged, kMisfit, kOvertaken, kChanged}, status) >
-      0) {
-    troubled_since_.reset();
-    return outcome;
+  constexpr std::array kAnswers{PSET_OK, kDamaged, kUnreadable, kMisfit, kOvertaken, kChanged};
+  if (std::ranges::count(kAnswers, status) == 0) {
+    note_trouble(facts, outcome->error());
+    return std::nullopt;
   }
-  note_trouble(facts, outcome->error());
-  task_.clear(effects_);
-  return std::nullopt;
+  if (*outcome || !step.is_refuted) troubled_since_.reset();
+  return outcome;
 }
 
 // At the job's start nothing is lost by ending it, and the flags or the mounts are likely wrong.
+// The errors of a server that is failing over say nothing of those.
 void Resumer::note_trouble(const Facts& facts, const Error& error) {
+  try_again(facts);
   const bool hangs = error.status == PSET_TIMED_OUT;
   if (!troubled_since_) troubled_since_ = facts.now - (hangs ? options_.limit : Duration());
   const Duration lasted = facts.now - *troubled_since_;
-  retry_at_ = facts.now + kRetryPause;
   if (!hangs && lasted < kPatience) return;
   const std::string why = explain(error, facts, options_);
-  if (must_stay_ && (facts.log.run == 0 || lasted >= options_.limit))
+  const bool may_pass =
+      facts.log.run != 0 || error.status == kOutage || error.status == kUnreadable;
+  if (must_stay_ && (!may_pass || lasted >= options_.limit))
     return end_job(kFailure, "the world can't start from " + why);
+  complain(why);
+  give_way(facts, why);
+}
+
+void Resumer::try_again(const Facts& facts) {
+  retry_at_ = facts.now + kRetryPause;
+  task_.clear(effects_);
+}
+
+void Resumer::complain(const std::string& why) {
   if (!std::exchange(has_complained_, true))
     effects_.emplace_back(Say{"the world waits for " + why});
+}
+
+void Resumer::give_way(const Facts& facts, const std::string& why) {
   if (facts.now < give_way_at_) return;
   give_way_at_ = facts.now + kPatience;
   effects_.emplace_back(GiveWay{"it can't use " + why});
+}
+
+std::string Resumer::describe(const Facts& facts, const Resume& resume, const Error& error) const {
+  const Flushed* candidate = resume.candidate();
+  return fmt::format("checkpoint {} in {}", candidate ? candidate->number : 0,
+                     explain(error, facts, options_));
 }
 
 void Resumer::end_job(int status, std::string reason) {

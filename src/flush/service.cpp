@@ -213,7 +213,8 @@ void Service::step(const LogWatch::Look& look, Duration elapsed) {
   world_ = world.set;
   facts_ = {.now = facts_.now + elapsed,
             .self = job.self.value_or(NodeId()),
-            .job = fmt::format("{:016x}", job.id.value),
+            .job = fmt::format("{:016x}{}{}", job.id.value, store_.world().empty() ? "" : " ",
+                               store_.world()),
             .world = world_.version,
             .does_world_run = world.runs,
             .has_job_ended = job.has_ended || world.has_ended,
@@ -267,7 +268,7 @@ void Service::carry_out(Effect& effect, Work& work) {
 }
 
 Result<> Service::fill_in(Task& task, Work& work) const {
-  if (auto* restore = std::get_if<Restore>(&task)) {
+  if (auto* restore = std::get_if<Restore>(&task); restore != nullptr && !restore->only_checks) {
     for (RankFolder& rank : restore->ranks) {
       rank.path = keep_folders::home_in(served_->restart.homes, rank.rank) / "last";
       rank.roles = {saved(served_->restart.roles.at(rank.rank))};

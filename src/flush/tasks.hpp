@@ -7,15 +7,18 @@ namespace pset::flush {
 
 // A job's hold on the folder.
 struct Tenure {
-  std::string job;   // its id
+  std::string job;   // its id, and after a space the world's name if the job declares worlds
   uint64_t run = 0;  // 0 before it has one
   PSET_FIELDS(job, run)
 };
 
-// Finds the newest index, and the run's number that the job has or would take.
+// Finds the newest index, and the run's number that the job has or would take. A job whose log may
+// have lost entries takes a new number, since those may have written indexes of any name.
 struct Survey {
   Tenure tenure;
-  PSET_FIELDS(tenure)
+  IndexName next;            // that the job's next index would have in its present run
+  bool has_skipped = false;  // its versions, since it took that run
+  PSET_FIELDS(tenure, next, has_skipped)
 };
 
 // One rank's files in a folder of their own.
@@ -33,7 +36,8 @@ struct Restore {
   std::string checksum;
   std::optional<Flushed> checkpoint;
   std::vector<RankFolder> ranks;  // their folders are made anew
-  PSET_FIELDS(index, checksum, checkpoint, ranks)
+  bool only_checks = false;       // the ranks are another node's, and have no folders here
+  PSET_FIELDS(index, checksum, checkpoint, ranks, only_checks)
 };
 
 // Takes the run's number, and writes a world's first index, if `newest` is still the newest.
@@ -45,12 +49,22 @@ struct Adopt {
   PSET_FIELDS(tenure, newest, name, list)
 };
 
+// Removes what an index that the log has makes needless.
+struct Prune {
+  IndexName name;  // that index's, or a lower one
+  std::vector<Flushed> list;
+  Tenure tenure;
+  PSET_FIELDS(name, list, tenure)
+};
+
+// Removes what earlier flushes and claims have left, and writes a tar file.
 struct WriteShare {
   Tenure tenure;
   std::string folder;
   std::string name;
   std::vector<RankFolder> ranks;
-  PSET_FIELDS(tenure, folder, name, ranks)
+  Prune earlier;  // by the last index that the log has
+  PSET_FIELDS(tenure, folder, name, ranks, earlier)
 };
 
 // Writes the manifest and the index. The first of `list` is the new checkpoint.
@@ -68,13 +82,6 @@ struct Relist {
   IndexName name;
   std::vector<Flushed> list;
   PSET_FIELDS(tenure, name, list)
-};
-
-// Removes what an index that the log has makes needless.
-struct Prune {
-  IndexName name;
-  std::vector<Flushed> list;
-  PSET_FIELDS(name, list)
 };
 
 // Removes this node's files of a flush that has failed, and the folder with the last of them.

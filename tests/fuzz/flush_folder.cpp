@@ -29,7 +29,7 @@ struct Sample {
     std::ofstream(root / "rank" / std::string(200, 'x')) << "more";
     const SavedRole role{"ocean", {0, {{7, 1}}, {5, 7}}};
     file = write_tar(root / "0.tar", {{0, root / "rank", {role}}}, ignore_progress).value();
-    bytes = PosixDisk(root, ignore_progress).read("0.tar").value();
+    bytes = PosixDisk(OutputFolder::open(root).value(), ignore_progress).read("0.tar").value();
     keep::remove_folder(root);
   }
 

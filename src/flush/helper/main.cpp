@@ -1,10 +1,11 @@
 // pset-flush PARENT: does one task in a folder of checkpoints. See flush/helper_process.hpp.
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <iostream>
 
-#include "flush/helper/posix_disk.hpp"
+#include "base/output_folder.hpp"
 #include "flush/helper/work.hpp"
 
 namespace {
@@ -18,6 +19,7 @@ int serve(std::string_view parent) {
     fmt::print(stderr, "pset-flush is a helper of pset, which starts it\n");
     return 2;
   }
+  umask(umask(0) & ~S_IRWXU);  // it must be able to use the folders that it makes
   std::ios::sync_with_stdio(false);
   const Descriptor output(STDOUT_FILENO);
   auto told = std::chrono::steady_clock::now();
@@ -25,7 +27,7 @@ int serve(std::string_view parent) {
     const auto now = std::chrono::steady_clock::now();
     if (now - told < kProgressInterval) return;
     told = now;
-    std::ignore = flush::write_all(output, std::string(1, '\0'), "");
+    std::ignore = write_all(output, std::string(1, '\0'), "");
   };
   const Result<flush::Findings> outcome =
       decode<flush::Order>(std::string(std::istreambuf_iterator<char>(std::cin), {}))
@@ -33,7 +35,7 @@ int serve(std::string_view parent) {
   const flush::Report report = outcome
                                    ? flush::Report{.findings = *outcome}
                                    : flush::Report{outcome.error().status, outcome.error().message};
-  return flush::write_all(output, '\1' + encode(report), "") ? 0 : 1;
+  return write_all(output, '\1' + encode(report), "") ? 0 : 1;
 }
 
 }  // namespace

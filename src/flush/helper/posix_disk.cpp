@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <random>
-
 #include "flush/commit.hpp"
 
 namespace pset::flush {
@@ -12,43 +10,49 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A crash may leave a file whose name begins so.
-constexpr std::string_view kDraft = ".draft-";
+// No helper that is still at work has made a draft so long ago. If one has, its task only fails.
+constexpr auto kOldDraft = std::chrono::minutes(10);
 
 tl::unexpected<Error> cannot(std::string_view deed, const std::string& path) {
-  const pset_status status = errno == ENOENT ? PSET_NOT_FOUND : PSET_SYSTEM_ERROR;
-  return fail_errno(fmt::format("{} {}", deed, path), status);
-}
-
-// The umask says who may read a checkpoint, but only its owner may write.
-Result<> make_folder(const fs::path& folder) {
-  if (mkdir(folder.c_str(), 0755) == 0) return sync_folder(folder.parent_path());
-  return errno == EEXIST ? Result<>() : fail_errno("make " + folder.string());
+  const std::string action = fmt::format("{} {}", deed, path);
+  return errno == ENOENT ? fail_errno(action, PSET_NOT_FOUND) : fail_on_disk(action);
 }
 
 }  // namespace
 
-Result<> PosixDisk::prepare() const {
-  return make_folder(root_.parent_path())
-      .and_then([&] { return make_folder(root_); })
-      .and_then([&]() -> Result<> {
-        struct stat facts {};
-        if (stat(root_.c_str(), &facts) != 0) return fail_errno("look at it");
-        if (facts.st_uid == geteuid() && (facts.st_mode & S_IWOTH) == 0) return make(kRunsFolder);
-        return fail(kMisfit, "it must be your own, and closed to writes by all users");
-      })
-      .and_then([&] { return make(kIndexFolder); });
+// The root's mode says who may read. The owner can open it to others with one chmod.
+Result<> PosixDisk::make(const std::string& folder) const {
+  return make_synced_folder(root_ / folder, 0755);
 }
 
-Result<> PosixDisk::make(const std::string& folder) const { return make_folder(root_ / folder); }
+Result<> PosixDisk::prepare() const {
+  return make(kRunsFolder).and_then([&] { return make(kIndexFolder); });
+}
 
-// NFS keeps a folder's listing until it sees the folder change.
-Result<std::vector<std::string>> PosixDisk::list(const std::string& folder) {
-  if (folder == kRunsFolder || folder == kIndexFolder) {
-    const fs::path probe = root_ / folder / (std::string(kDraft) + random_word());
-    if (Descriptor(open(probe.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
-      unlink(probe.c_str());
+void PosixDisk::remove_old_drafts() {
+  for (const char* folder : {".", kRunsFolder, kIndexFolder}) {
+    std::error_code error;
+    for (fs::directory_iterator next(root_ / folder, error), end; !error && next != end;
+         next.increment(error)) {
+      if (!next->path().filename().string().starts_with(kDraftPrefix)) continue;
+      std::error_code gone;
+      const fs::file_time_type made_at = next->last_write_time(gone);
+      if (!gone && made_at < fs::file_time_type::clock::now() - kOldDraft)
+        unlink(next->path().c_str());
+    }
+    progress_();
   }
+}
+
+// NFS keeps a folder's listing, and the names that it has missed, until it sees the folder change.
+void PosixDisk::refresh(const std::string& folder) {
+  const fs::path probe = draft_beside(root_ / folder / "");
+  if (Descriptor(open(probe.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
+    unlink(probe.c_str());
+}
+
+Result<std::vector<std::string>> PosixDisk::list(const std::string& folder) {
+  if (folder == kRunsFolder || folder == kIndexFolder) refresh(folder);
   std::vector<std::string> names;
   std::error_code error;
   for (fs::directory_iterator next(root_ / folder, error), end; !error && next != end;
@@ -76,7 +80,7 @@ Result<std::string> PosixDisk::read(const std::string& path) {
     std::string piece(size_t{64} << 10, '\0');
     while (text.size() <= kMaxTextBytes) {
       const ssize_t count = ::read(file.get(), piece.data(), piece.size());
-      if (count < 0) return fail_errno("read " + path);
+      if (count < 0) return fail_on_disk("read " + path);
       if (count == 0) return text;
       text.append(piece, 0, count);
     }
@@ -88,7 +92,7 @@ Result<std::string> PosixDisk::read(const std::string& path) {
 Result<uint64_t> PosixDisk::size_of(const std::string& path) {
   return open_file(path).and_then([&](const Descriptor& file) -> Result<uint64_t> {
     const off_t size = lseek(file.get(), 0, SEEK_END);
-    if (size < 0) return fail_errno("read " + path);
+    if (size < 0) return fail_on_disk("read " + path);
     return size;
   });
 }
@@ -96,13 +100,14 @@ Result<uint64_t> PosixDisk::size_of(const std::string& path) {
 // NFS can fail a link that has worked, so what the file holds decides.
 Result<bool> PosixDisk::publish(const std::string& path, const std::string& bytes) {
   const fs::path target = root_ / path;
-  const fs::path draft = fs::path(target).replace_filename(std::string(kDraft) + random_word());
+  const fs::path draft = draft_beside(target);
   Descriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
-  if (!file) return fail_errno("write " + path);
   const Result<> written =
-      write_all(file, bytes, path).and_then([&] { return sync_and_close(std::move(file), path); });
+      !file ? fail_on_disk("write " + path) : write_all(file, bytes, path).and_then([&] {
+        return sync_and_close(std::move(file), path);
+      });
   const Result<> linked = written.and_then([&] {
-    return link(draft.c_str(), target.c_str()) == 0 ? Result<>() : fail_errno("link " + path);
+    return link(draft.c_str(), target.c_str()) == 0 ? Result<>() : fail_on_disk("link " + path);
   });
   unlink(draft.c_str());
   progress_();
@@ -123,32 +128,6 @@ void PosixDisk::remove(const std::string& path) {
   }
   fs::remove(target, ignored);
   progress_();
-}
-
-Result<> write_all(const Descriptor& file, std::string_view bytes, const std::string& name) {
-  while (!bytes.empty()) {
-    const ssize_t count = write(file.get(), bytes.data(), bytes.size());
-    if (count < 0) return fail_errno("write " + name);
-    bytes.remove_prefix(count);
-  }
-  return {};
-}
-
-Result<> sync_and_close(Descriptor file, const std::string& name) {
-  if (fsync(file.get()) == 0 && close(file.release()) == 0) return {};
-  return fail_errno("write " + name);
-}
-
-// Some network file systems have no such call, and need none.
-Result<> sync_folder(const fs::path& folder) {
-  const Descriptor opened(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (opened ? fsync(opened.get()) == 0 || errno == EINVAL : errno == EACCES) return {};
-  return fail_errno("sync " + folder.string());
-}
-
-std::string random_word() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}", random(), random());
 }
 
 }  // namespace pset::flush

@@ -8,7 +8,7 @@
 #include <array>
 #include <map>
 
-#include "flush/helper/posix_disk.hpp"
+#include "base/output_folder.hpp"
 #include "keep/folder.hpp"
 
 namespace pset::flush {
@@ -81,7 +81,7 @@ class Range {
     const auto offset = static_cast<off_t>(offset_);
     const ssize_t count = pread(file_.get(), piece_.data(), std::min(left_, piece_.size()), offset);
     if (count <= 0) {
-      state_ = count < 0 ? fail_errno("read it") : fail(kDamaged, "it is cut short");
+      state_ = count < 0 ? fail_on_disk("read it") : fail(kDamaged, "it is cut short");
       return -1;
     }
     posix_fadvise(file_.get(), offset, count, POSIX_FADV_DONTNEED);
@@ -113,7 +113,7 @@ class Extraction {
     for (size_t count = 0; count <= keep::kMaxEntries + 1; ++count) {
       const Result<archive_entry*> entry = range.next();
       if (!entry) return tl::unexpected(entry.error());
-      if (!*entry) return restore_times();
+      if (!*entry) return finish_folders();
       if (Result<> done = add(range, *entry); !done) return done;
     }
     return fail(kDamaged, "it has too many members");
@@ -143,25 +143,28 @@ class Extraction {
     if (!file) return fail_errno("make " + target.string());
     return range.copy(entry, [&](std::string_view bytes) { return write_all(file, bytes, target); })
         .and_then([&]() -> Result<> {
-          if (fchmod(file.get(), mode & ACCESSPERMS) == 0 &&
-              futimens(file.get(), times.data()) == 0 && close(file.release()) == 0) {
-            return {};
-          }
-          return fail_errno("write " + target.string());
+          if (fchmod(file.get(), mode & ACCESSPERMS) != 0 ||
+              futimens(file.get(), times.data()) != 0)
+            return fail_errno("write " + target.string());
+          return sync_and_close(std::move(file), target);
         });
   }
 
   // With --flat, several ranks may have a folder of one name.
   static Result<> make_folder(const fs::path& folder) {
     std::error_code missing;
-    return is_directory(symlink_status(folder, missing)) ? Result<>() : keep::make_folder(folder);
+    if (is_directory(symlink_status(folder, missing)) || mkdir(folder.c_str(), S_IRWXU) == 0)
+      return {};
+    return fail_errno("make " + folder.string());
   }
 
   // Each new file has changed the time of its folder.
-  [[nodiscard]] Result<> restore_times() const {
+  [[nodiscard]] Result<> finish_folders() const {
     for (const auto& [path, times] : folders_) {
-      if (to_ && !path.empty() && utimensat(AT_FDCWD, (*to_ / path).c_str(), times.data(), 0) != 0)
+      if (!to_) break;
+      if (!path.empty() && utimensat(AT_FDCWD, (*to_ / path).c_str(), times.data(), 0) != 0)
         return fail_errno("set the time of " + (*to_ / path).string());
+      if (Result<> synced = sync_folder(*to_ / path); !synced) return synced;
     }
     return {};
   }
@@ -191,7 +194,7 @@ Result<> check_rows(const Table& table, const TarFile& expected) {
 Result<Table> read_table(const Descriptor& file, const TarFile& expected,
                          const Progress& progress) {
   const off_t size = lseek(file.get(), 0, SEEK_END);
-  if (size < 0) return fail_errno("read it");
+  if (size < 0) return fail_on_disk("read it");
   if (static_cast<uint64_t>(size) != expected.bytes)
     return fail(kDamaged, "it has {} bytes, and should have {}", size, expected.bytes);
   Range range(file, expected.table_offset, expected.bytes - expected.table_offset, progress);

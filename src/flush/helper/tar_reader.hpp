@@ -14,8 +14,8 @@ namespace pset::flush {
 // The table has a row for each of the file's ranks, and its rows cover all bytes before it.
 [[nodiscard]] Result<Table> read_table(const Descriptor& file, const TarFile& expected,
                                        const Progress& progress);
-// `to` is a folder that has none of the rank's files. Without it the bytes are only checked. After
-// a failure it may hold anything.
+// `to` is a folder that has none of the rank's files. Without it the bytes are only checked. The
+// files are durable on success. After a failure the folder may hold anything.
 [[nodiscard]] Result<> read_rank(const Descriptor& file, const TableRow& row,
                                  const std::optional<std::filesystem::path>& to,
                                  const Progress& progress);

@@ -5,7 +5,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "flush/helper/posix_disk.hpp"
+#include "base/output_folder.hpp"
 #include "keep/folder.hpp"
 
 namespace pset::flush {
@@ -34,8 +34,10 @@ class Output {
     return buffer_.size() < kPieceBytes || drain();
   }
 
-  Result<> finish() {
+  // A file system that has no modes may refuse the mode.
+  Result<> finish(mode_t mode) {
     if (!drain()) return state_;
+    fchmod(file_.get(), mode);
     if (fdatasync(file_.get()) != 0) return fail_errno("write " + name_);
     posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
     return sync_and_close(std::move(file_), name_);
@@ -87,6 +89,13 @@ class Writer {
     archive_write_set_options(archive_.get(), "hdrcharset=BINARY");  // names are any bytes
     archive_write_set_bytes_per_block(archive_.get(), 0);            // so offsets are exact
     archive_write_open(archive_.get(), &output, nullptr, write_out, nullptr);
+  }
+
+  // Nobody may read the tar file who could not read each file in it.
+  [[nodiscard]] mode_t mode() const {
+    const mode_t mask = umask(0);
+    umask(mask);
+    return S_IRUSR | S_IWUSR | (readers_ & ~mask);
   }
 
   Result<TableRow> add_rank(const RankFolder& rank) {
@@ -162,6 +171,7 @@ class Writer {
       return fail(PSET_BAD_ARGUMENT, "{} is neither a file nor a folder", path.string());
     const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file) return fail_errno("read " + path.string());
+    readers_ &= facts.st_mode;
     Result<> done = add_header(name, facts);
     for (off_t left = facts.st_size; done && left > 0;) {
       const ssize_t count = read(file.get(), piece_.data(), std::min<size_t>(left, piece_.size()));
@@ -175,6 +185,7 @@ class Writer {
 
   Output& output_;
   std::unique_ptr<archive, int (*)(archive*)> archive_{archive_write_new(), free_writer};
+  mode_t readers_ = S_IRGRP | S_IROTH;
   std::string piece_ = std::string(kPieceBytes, '\0');
 
   // After a failure, libarchive would fill the rest of the member with zeros.
@@ -197,11 +208,13 @@ Result<TarFile> fill(Descriptor file, const std::string& name, const std::vector
     append(made.ranks, rank.rank);
   }
   made.table_offset = output.offset();
-  return writer.add_table(format_table(table)).and_then([&] { return output.finish(); }).map([&] {
-    made.bytes = output.offset();
-    made.table_checksum = output.take_checksum();
-    return made;
-  });
+  return writer.add_table(format_table(table))
+      .and_then([&] { return output.finish(writer.mode()); })
+      .map([&] {
+        made.bytes = output.offset();
+        made.table_checksum = output.take_checksum();
+        return made;
+      });
 }
 
 }  // namespace
@@ -209,7 +222,7 @@ Result<TarFile> fill(Descriptor file, const std::string& name, const std::vector
 Result<TarFile> write_tar(const fs::path& path, const std::vector<RankFolder>& ranks,
                           const Progress& progress) {
   const std::string name = path.filename();
-  Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
+  Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file) return fail_errno("write " + name);
   Result<TarFile> made = fill(std::move(file), name, ranks, progress).and_then([&](TarFile tar) {
     return sync_folder(path.parent_path()).map([&] { return std::move(tar); });

@@ -94,7 +94,15 @@ REMOTE = r"""
 #define REAL(name) ({ static __typeof__(&name) real; real ? real : (real = dlsym(RTLD_NEXT, #name)); })
 static int rule(const char* call, const char* path, size_t bytes) {  // an errno to fail with, or its negative to lie with
   if (strcmp(program_invocation_short_name, "pset-flush") || !getenv("FS_RULES")) return 0;
-  char name[64], pattern[4096], deed[64];
+  char name[64], pattern[4096], deed[64], held[64], plain[8192];
+  int fd, rest = 0;
+  if (sscanf(path, "/proc/self/fd/%d%n", &fd, &rest) == 1) {  // a rule goes by the folder's own name
+    sprintf(held, "/proc/self/fd/%d", fd);
+    int before = errno;
+    ssize_t count = readlink(held, plain, 4096);
+    errno = before;
+    if (count > 0) snprintf(plain + count, 4096, "%s", path + rest), path = plain;
+  }
   int outcome = 0, saved = errno;
   glob_t all;
   snprintf(pattern, sizeof pattern, "%s/*", getenv("FS_RULES"));

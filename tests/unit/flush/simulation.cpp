@@ -29,6 +29,7 @@ Result<Findings> write_share(Disk& disk, const WriteShare& task, const Lineage& 
   TarFile file{task.name, {}, bytes.size(), 0, "none"};
   for (const RankFolder& rank : task.ranks) append(file.ranks, rank.rank);
   return check_tenure(disk, task.tenure)
+      .map([&] { make_room(disk, task); })
       .and_then([&] { return disk.publish(task.folder + "/" + task.name, bytes); })
       .and_then([&](bool is_ours) -> Result<Findings> {
         if (is_ours) return Findings{.file = file};
@@ -313,37 +314,33 @@ class Simulation {
       return [=](Disk& disk) { return procedure(disk, own); };
     };
     return std::visit(
-        Overloaded{[&](const Survey& own) { return bind(survey, own); },
-                   [&](const Adopt& own) { return bind(adopt, own); },
-                   [&](const CommitFlush& own) { return bind(flush::commit, own); },
-                   [&](const Relist& own) { return bind(relist, own); },
-                   [&](const Prune& own) { return bind(prune, own); },
-                   [&](const WriteShare& own) -> Work {
-                     const Lineage bytes =
-                         bytes_.at(node.facts.log.open.value_or(OpenFlush()).commit.id);
-                     return [=](Disk& disk) { return write_share(disk, own, bytes); };
-                   },
-                   [&](const Restore& own) -> Work {
-                     return [=](Disk& disk) {
-                       return check_index(disk, own.index, own.checksum)
-                           .and_then([&] {
-                             return own.checkpoint
-                                        ? read_rank(disk, *own.checkpoint, own.ranks[0].rank)
-                                        : Findings();
-                           })
-                           .map([](const Findings& read) {
-                             return Findings{.checksum = read.checksum, .run = kRead};
-                           });
-                     };
-                   },
-                   [&](const Discard& own) -> Work {
-                     return [=](Disk& disk) {
-                       for (const std::string& name : own.names)
-                         disk.remove(own.folder + "/" + name);
-                       return Result<Findings>();
-                     };
-                   },
-                   [](const auto& /*offline*/) -> Work { throw Violation{"an unknown task"}; }},
+        Overloaded{
+            [&](const Survey& own) { return bind(survey, own); },
+            [&](const Adopt& own) { return bind(adopt, own); },
+            [&](const CommitFlush& own) { return bind(flush::commit, own); },
+            [&](const Relist& own) { return bind(relist, own); },
+            [&](const Prune& own) { return bind(prune, own); },
+            [&](const WriteShare& own) -> Work {
+              const Lineage bytes = bytes_.at(node.facts.log.open.value_or(OpenFlush()).commit.id);
+              return [=](Disk& disk) { return write_share(disk, own, bytes); };
+            },
+            [&](const Restore& own) -> Work {
+              return [=](Disk& disk) {
+                const auto read = [&] {
+                  return read_rank(disk, own.checkpoint.value(), own.ranks[0].rank);
+                };
+                return read_chosen(disk, own, read).map([&](const Findings& found) {
+                  return Findings{.checksum = found.checksum, .run = own.only_checks ? 0 : kRead};
+                });
+              };
+            },
+            [&](const Discard& own) -> Work {
+              return [=](Disk& disk) {
+                for (const std::string& name : own.names) disk.remove(own.folder + "/" + name);
+                return Result<Findings>();
+              };
+            },
+            [](const auto& /*offline*/) -> Work { throw Violation{"an unknown task"}; }},
         task);
   }
 
