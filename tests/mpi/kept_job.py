@@ -40,7 +40,8 @@ def moment_when(condition, what):
 def held(node, pattern):
     """What the node's launcher keeps under such names."""
     with contextlib.suppress(OSError):  # a folder went while it was being read
-        return list(node.shared_memory.glob(f"pset-launch-*/kept-*/{pattern}")) if node.alive else []
+        found = node.shared_memory.glob(f"pset-launch-*/kept-*/{pattern}")
+        return list(found) if node.alive else []
     return []
 
 

@@ -62,7 +62,7 @@ Summary summary_of(const fs::path& dir) {
 // A synced copy under a name of its own. It keeps the time, from which a script can tell how long
 // ago the job ended.
 Result<fs::path> stage(const fs::path& from, const fs::path& copy) {
-  const fs::path draft = copy / from.filename().concat(".new");
+  fs::path draft = copy / from.filename().concat(".new");
   ::unlink(draft.c_str());
   const Descriptor source(::open(from.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat facts {};

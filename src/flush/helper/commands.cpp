@@ -76,7 +76,7 @@ Result<Findings> inspect(PosixDisk& disk, const Inspect& task) {
 
 Result<Findings> reject(PosixDisk& disk, const RejectOnDisk& task) {
   const std::string writer = "pset reject " + random_word();
-  const Result<Findings> newest = read_newest_index(disk).and_then(
+  Result<Findings> newest = read_newest_index(disk).and_then(
       [&](const Findings& /*exists*/) { return survey(disk, {{writer}}); });
   if (!newest) return newest;
   if (newest->list.empty()) return fail(PSET_NOT_FOUND, "it has no checkpoint");

@@ -1,4 +1,4 @@
-"""The folder of --flush: who may read it, what is cleared from it, and when it counts as damaged."""
+"""The folder of --flush: who may read it, what is cleared from it, and what resumes from it."""
 
 import json
 import os
