@@ -30,4 +30,6 @@ Three traps showed in writing it:
 
 ## What is left
 
+This is how it stood in 0.7.0. [The planner has since taken over](planner-ends-worlds.md) from the launchers that stayed away.
+
 A node that is lost before its word is in the log still restarts the world. After a harmless loss no checkpoint can be committed, since the version is no longer current.

@@ -41,6 +41,25 @@ std::vector<supervision::WorldNews> news_of_worlds(const Node& node, const Repor
   return news;
 }
 
+// Adds what a launcher says of its worlds, as far as the log lacks it.
+void add_news_of_worlds(Supervision& summary, const Report& report, const Directory& directory,
+                        NodeId self) {
+  summary.only_serves = summary.only_serves || report.only_serves;
+  for (const std::string& name : report.lost_outputs) {
+    const WorldRecord* world = directory.declares_worlds() ? directory.world(name) : nullptr;
+    if (world != nullptr && !world->has_lost_output) summary.lost_outputs.push_back(name);
+  }
+  const std::string* logged = directory.job_status().folders().mark_of(self);
+  if (report.folder_mark && (logged == nullptr || *logged != report.folder_mark))
+    summary.folder_mark = report.folder_mark;
+}
+
+bool are_only_services_left(const Directory& directory) {
+  const JobStatus& status = directory.job_status();
+  return directory.ended() && !status.serving().empty() &&
+         (status.awaited() - status.serving() - status.flushing()).empty();
+}
+
 }  // namespace
 
 void SupervisorServer::listen(Descriptor listener) {
@@ -180,6 +199,7 @@ Supervision SupervisorServer::sum_up(Time now, NodeId self) const {
     }
     summary.stake = std::max(summary.stake, stake);
     if (report.exit && !connection.exit_is_logged) summary.exits.push_back(*report.exit);
+    add_news_of_worlds(summary, report, directory, self);
     for (const Run& run : report.finished) summary.finished.push_back(run);
   }
   const Stake logged = directory.job_status().stake_of(self);
@@ -233,7 +253,9 @@ bool SupervisorServer::is_logged(const Supervision& summary, NodeId self) const 
   const JobStatus& status = node_.directory().job_status();
   return summary.stake == status.stake_of(self) && !status.outdated().test(self) && !summary.died &&
          !summary.loss && summary.exits.empty() &&
-         summary.only_flushes == status.flushing().test(self);
+         summary.only_flushes == status.flushing().test(self) &&
+         (!summary.only_serves || status.serving().test(self)) && summary.lost_outputs.empty() &&
+         !summary.folder_mark;
 }
 
 bool SupervisorServer::submit(Time now, Supervision summary) {
@@ -263,7 +285,8 @@ void SupervisorServer::notify(Time now, bool logged, bool news) {
                 .concluded = directory.concluded(),
                 .clock_offset = node_.clock_offset(),
                 .held = directory.held(),
-                .world = directory.only_world().state};
+                .world = directory.only_world().state,
+                .stops_services = are_only_services_left(directory)};
   if (directory.ended() && directory.job_status().loss())
     notice.unreported = directory.job_status().awaited().count();
   // The midst of a replay would show members that have since been replaced.

@@ -106,7 +106,8 @@ std::optional<LayoutFault> find_fault(const WorldTerms& terms) {
     return fault_in("name",
                     fmt::format("a world's name goes into paths, so it can't be {:?}", terms.set));
   }
-  for (const auto& [key, name] : {std::pair("program", &terms.program), {"name", &terms.group}}) {
+  for (const auto& [key, name] :
+       {std::pair("program", &terms.program), {"name", &terms.group}, {"like", &terms.model}}) {
     if (const Result<> checked = name->empty() ? Result<>() : check_name(*name); !checked)
       return fault_in(key, checked.error().message);
   }
@@ -116,6 +117,10 @@ std::optional<LayoutFault> find_fault(const WorldTerms& terms) {
 
 std::optional<LayoutFault> find_world_fault(const Layout& layout) {
   if (layout.end > JobEnd::kOnRequest) return fault_in("end", "it is not a way to end a job");
+  for (const std::string& program : layout.programs) {
+    if (const Result<> name = check_name(program); !name)
+      return fault_in("programs", name.error().message);
+  }
   if (layout.worlds.empty()) return std::nullopt;
   WorldChecker checker(layout);
   for (uint32_t position = 0; position < layout.worlds.size(); ++position) {

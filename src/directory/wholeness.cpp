@@ -171,6 +171,11 @@ std::optional<End> loss_of_world(const Directory& directory, const End& end) {
   return std::nullopt;
 }
 
+bool has_world_ended(const View& view, std::string_view name) {
+  const SetPointer set = view.find(name);
+  return set ? set->members.size() == 0 : view.last_version(name) != Version();
+}
+
 bool is_short(const WorldRecord& world, const Directory& directory) {
   if (world.end || world.state.lacks_nodes) return false;
   const SetPointer set = directory.view().find(world.name());

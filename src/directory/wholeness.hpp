@@ -29,6 +29,10 @@ namespace pset {
 // The job's status then.
 [[nodiscard]] End loss_of_supervisor();
 
+// Of a declared world. Its end deletes its set, or empties it if a union follows that. The planner
+// ends a world in the entry that empties its set, so the view alone tells.
+[[nodiscard]] bool has_world_ended(const View& view, std::string_view name);
+
 // The world's set lacks a rank that it needs, so no attempt can begin.
 [[nodiscard]] bool is_short(const WorldRecord& world, const Directory& directory);
 // Some world that the job waits for is short, and so are all such worlds.

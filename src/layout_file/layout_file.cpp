@@ -20,8 +20,8 @@ struct Mistake {
   std::string message;
 };
 
-constexpr std::array<std::string_view, 4> kTopKeys{"startup_limit", "meeting_limit", "spares",
-                                                   "end"};
+constexpr std::array<std::string_view, 5> kTopKeys{"startup_limit", "meeting_limit", "spares",
+                                                   "end", "programs"};
 
 // One TOML table. Each reader gives nothing if the key is absent, and throws if its value is wrong.
 class Table {
@@ -218,11 +218,12 @@ void add_world(const Table& world, Layout& layout) {
 }
 
 Layout read_layout(const Table& file) {
-  file.allow_only({"startup_limit", "meeting_limit", "spares", "set", "world", "end"});
+  file.allow_only({"startup_limit", "meeting_limit", "spares", "set", "world", "end", "programs"});
   Layout layout;
   layout.startup_limit = file.duration("startup_limit").value_or(layout.startup_limit);
   layout.meeting_limit = file.duration("meeting_limit").value_or(layout.meeting_limit);
   layout.spares = file.ranges("spares");
+  layout.programs = file.list<std::string>("programs", R"(a list of names, such as ["analysis"])");
   if (file.is_second("end", "after-worlds", "on-request")) layout.end = JobEnd::kOnRequest;
   // The table from which each of the layout's sets and worlds has come.
   std::vector<const Table*> of_set;
@@ -241,6 +242,8 @@ Layout read_layout(const Table& file) {
   }
   if (file.has("end") && !layout.declares_worlds())
     file.refuse("end", "the layout has no [[world]] to wait for");
+  if (file.has("programs") && !layout.declares_worlds())
+    file.refuse("programs", "it is for pset start, which needs a layout with [[world]]");
   if (const std::optional<LayoutFault> fault = find_fault(layout)) {
     const Table* table = fault->set ? of_set[*fault->set] : &file;
     (fault->world ? of_world[*fault->world] : table)->refuse(fault->key, fault->message);

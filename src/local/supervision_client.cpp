@@ -29,6 +29,21 @@ void SupervisorLink::note_only_flushes() {
   if (!std::exchange(report_.only_flushes, true)) ask();
 }
 
+void SupervisorLink::note_only_serves() {
+  if (!std::exchange(report_.only_serves, true)) ask();
+}
+
+void SupervisorLink::note_lost_output(const std::string& world) {
+  if (std::ranges::count(report_.lost_outputs, world) > 0) return;
+  report_.lost_outputs.push_back(world);
+  ask();
+}
+
+void SupervisorLink::note_folder_mark(std::string mark) {
+  report_.folder_mark = std::move(mark);
+  ask();
+}
+
 void SupervisorLink::owe_output(bool owes) {
   owes_output_ = owes;
   set_stake(stake_);

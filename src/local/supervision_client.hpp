@@ -19,6 +19,12 @@ class SupervisorLink {
   void set_least_stake(Stake least);
   // That flush is all that is at stake, so the node's loss would cost no results.
   void note_only_flushes();
+  // The job has ended, and this node's only ranks are those of services.
+  void note_only_serves();
+  // It may be repeated.
+  void note_lost_output(const std::string& world);
+  // See directory/folder_votes.hpp.
+  void note_folder_mark(std::string mark);
   // Of ranks that were killed while a write hung. Results are at stake meanwhile, whatever is set.
   void owe_output(bool owes);
   // The job gets this status in place of 0. Only the first loss counts.

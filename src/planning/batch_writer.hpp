@@ -18,6 +18,7 @@ class BatchWriter {
   void close() { open_ = false; }
 
   [[nodiscard]] bool full() const;
+  [[nodiscard]] const std::vector<Change>& changes() const { return batch_.changes; }
   [[nodiscard]] Batch finish() && { return std::move(batch_); }
 
  private:

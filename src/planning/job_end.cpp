@@ -96,8 +96,10 @@ StatusChange plan_supervision(const Request& request, const Supervision& word,
                               const Directory& directory) {
   const NodeId node = request.node;
   const Stake stake = is_overtaken(request, word, directory) ? Stake::kRanks : word.stake;
-  StatusChange change{NodeStake{node, stake, word.only_flushes}, word.loss, word.exits};
+  StatusChange change{NodeStake{node, stake, word.only_flushes, word.only_serves, word.folder_mark},
+                      word.loss, word.exits};
   change.finished = word.finished;
+  change.lost_outputs = word.lost_outputs;
   // Before the end, results that are still at stake are another supervisor's.
   const bool others_hold_them = word.stake == Stake::kResults && !directory.ended();
   if (word.died && !word.loss && !others_hold_them && may_hold_results(directory, node))

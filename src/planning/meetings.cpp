@@ -162,7 +162,7 @@ bool Meetings::is_offered(const Open& open) const {
   return any;
 }
 
-std::vector<Met> Meetings::take_complete(Time now, bool later_too) {
+std::vector<Met> Meetings::take_complete(Time now, bool later_too, const Barrier& must_wait) {
   if (later_too) {
     move_onto(complete_, later_complete_);
     later_complete_.clear();
@@ -172,11 +172,25 @@ std::vector<Met> Meetings::take_complete(Time now, bool later_too) {
     const auto place = open_.find(name);
     if (place == open_.end() || place->second.missing > 0 || place->second.arrived.empty())
       continue;
+    if (must_wait(name)) {
+      barred_.insert(name);
+      continue;
+    }
     const Open& open = place->second;
     completed.push_back({open.set->id, open.meeting, open.value, {}, is_offered(open)});
     close(place, now);
   }
   return completed;
+}
+
+void Meetings::reconsider(const Barrier& must_wait) {
+  for (auto name = barred_.begin(); name != barred_.end();) {
+    if (must_wait(*name)) {
+      ++name;
+    } else {
+      complete_.push_back(barred_.extract(name++).value());
+    }
+  }
 }
 
 void Meetings::start_clock(Open& open, Time now) {

@@ -26,6 +26,7 @@ class Meetings {
   };
 
   using Excuse = std::function<bool(ProcessId)>;
+  using Barrier = std::function<bool(const std::string& name)>;
 
   // A `limit` of 0 is none.
   explicit Meetings(Duration limit) : limit_(limit) {}
@@ -44,7 +45,9 @@ class Meetings {
   }
   [[nodiscard]] bool any_later_complete() const { return !later_complete_.empty(); }
   // Closes the meetings to which everyone has come: all of them, or only versions' first ones.
-  [[nodiscard]] std::vector<Met> take_complete(Time now, bool later_too);
+  // Those on a name that `must_wait` stay open, until a reconsider() finds that it need not.
+  [[nodiscard]] std::vector<Met> take_complete(Time now, bool later_too, const Barrier& must_wait);
+  void reconsider(const Barrier& must_wait);
   [[nodiscard]] std::vector<StuckMeeting> stuck(Time now);
   // At the meetings of versions that have a vacancy.
   [[nodiscard]] IdSet arrived_in_vain() const;
@@ -113,6 +116,7 @@ class Meetings {
   // The names of first meetings, and of later ones. Some may have been cancelled since.
   std::vector<std::string> complete_;
   std::vector<std::string> later_complete_;
+  std::set<std::string> barred_;  // complete, but they had to wait
 };
 
 }  // namespace pset

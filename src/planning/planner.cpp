@@ -3,17 +3,25 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/family.hpp"
 #include "directory/offer.hpp"
 #include "directory/wholeness.hpp"
 #include "planning/draft.hpp"
 #include "planning/drain.hpp"
+#include "planning/root_ports.hpp"
 #include "planning/serve.hpp"
+#include "planning/world_ends.hpp"
 
 namespace pset {
 namespace {
 
 // So many commits leave room for the urgent work that they go ahead of.
 constexpr size_t kMostEarlyCommits = 512;
+
+// A launcher comes to a meeting when its ranks have exited, and the others' may work on for hours.
+bool has_ranks_at_work(const WorldRecord* world) {
+  return world != nullptr && world->state.current && !world->state.in_place;
+}
 
 // Chooses what goes into one batch, and in what order.
 class Round {
@@ -42,6 +50,8 @@ class Round {
     // it.
     while (state_.inbox.has_forced_drain()) serve_one(Urgency::kUrgent);
     if (bulk) serve_all(Urgency::kChange, epoch + moment_.epochs);
+    end_due_worlds(state_, batch_);
+    state_.meetings.reconsider(barrier());
     state_.lacking.reset();
     return std::move(batch_.writer()).finish();
   }
@@ -121,12 +131,18 @@ class Round {
     const IdSet excused = state_.excused.at(moment_.now);
     const auto is_held_up = [&](ProcessId id) {
       const auto process = directory_.process(id);
-      return excused.contains(id) || (process && unready.test(process->node));
+      const WorldRecord* world =
+          directory_.declares_worlds() ? directory_.world_of(id) : &directory_.only_world();
+      return excused.contains(id) || (process && unready.test(process->node)) ||
+             (directory_.family_of(id) == family_named(kLaunchersFamily) &&
+              has_ranks_at_work(world));
     };
     const Meetings::Overdue overdue = state_.meetings.take_overdue(moment_.now, is_held_up);
     if (directory_.ended()) return;
     for (const ProcessId process : overdue.absent) evict(process, Cause::kMissedMeeting);
-    for (const SetName& set : overdue.unheard) state_.renewals.try_emplace(set);
+    for (const SetName& set : overdue.unheard) {
+      if (!has_ranks_at_work(directory_.world(set.name))) state_.renewals.try_emplace(set);
+    }
   }
 
   // Whether attaches that wait may save this batch's repair from leaving ranks vacant.
@@ -142,14 +158,20 @@ class Round {
     }
   }
 
+  [[nodiscard]] Meetings::Barrier barrier() const {
+    return [this](const std::string& name) { return is_finishing(name, directory_); };
+  }
+
   void complete_meetings() {
     state_.meetings.redeem_offers(directory_.view(), moment_.now);
-    std::vector<Met> met = state_.meetings.take_complete(moment_.now, moment_.later_meetings);
+    std::vector<Met> met =
+        state_.meetings.take_complete(moment_.now, moment_.later_meetings, barrier());
     if (met.empty() || directory_.ended()) return;
     for (Met& one : met) {
       if (one.value == PSET_NO_VALUE) one.value = directory_.kept_value(one.set.name);
       one.committed = directory_.committed_value(one.set.name);
     }
+    choose_root_ports(met, directory_, moment_.wall_time);
     Change change{.met = std::move(met)};
     change.disbanded = disbanded_by(change, directory_);
     batch_.writer().add(std::move(change));

@@ -260,6 +260,14 @@ class Server {
   [[nodiscard]] Result<> find_ranks(SignalAsked& asked, const SetName& world) const {
     const SetPointer set = directory_.view().find(asked.set);
     if (!set) return fail(PSET_NOT_FOUND, "there is no set named {}", asked.set);
+    // The world may have outlived a version that has shrunk, and so has other ranks.
+    if (const WorldState& state = record_of(world).state;
+        state.lacks_nodes && state.size > directory_.view().find(world.name)->members.size()) {
+      asked.ranks = {{0, state.size}};
+      if (asked.set == world.name) return {};
+      return fail(PSET_CONFLICT, "{} has shrunk, so only all of its ranks can be signalled",
+                  world.name);
+    }
     std::vector<uint32_t> members = expand(set->members.runs());
     std::erase(members, 0);
     std::ranges::sort(members);
@@ -368,7 +376,11 @@ class Server {
     if (set.version == Version() || set.version > directory_.view().last_version(set.name)) {
       return fail(PSET_NOT_FOUND, "there is no {}", to_string(set));
     }
-    if (Result<> current = check_current(set); !current) return current;
+    // An attempt that has lost only finished nodes is still the world's last.
+    const WorldState& attempt = record_of(set).state;
+    if (Result<> current = check_current(set);
+        !current && !(attempt.lacks_nodes && attempt.set == set))
+      return current;
     if (const WorldRecord& world = record_of(set);
         world.flush.terms && set.name == world.state.set.name)
       return fail(PSET_CONFLICT, "with --flush, pset writes the checkpoints on disk; only seal");

@@ -21,6 +21,15 @@ Result<> check_declares_worlds(const Directory& directory) {
               "starts and ends with the job");
 }
 
+// The script that started the world in an earlier run may not know that this one has it already.
+bool is_inherited(const StartWorld& start, const Directory& directory) {
+  const WorldRecord* world = directory.world(start.terms.set);
+  if (world == nullptr || !world->is_inherited) return false;
+  WorldTerms asked = start.terms;
+  if (world->terms.model.empty()) asked.model.clear();  // logs of format 8 lack it
+  return asked == world->terms && start.ranks == world->ranks;
+}
+
 Result<> check_start(const StartWorld& start, const Directory& directory, const Startup& startup) {
   if (Result<> declares = check_declares_worlds(directory); !declares) return declares;
   if (const std::optional<LayoutFault> fault = find_fault(start.terms))
@@ -28,6 +37,12 @@ Result<> check_start(const StartWorld& start, const Directory& directory, const 
   if (start.ranks == 0 || start.ranks > kMaxProcesses)
     return fail(PSET_BAD_ARGUMENT, "a world has 1 to {} ranks, not {}", kMaxProcesses, start.ranks);
   const std::string& name = start.terms.set;
+  if (const WorldRecord* world = directory.world(name); world != nullptr && world->is_inherited) {
+    return fail(PSET_BAD_ARGUMENT,
+                "{} goes on from an earlier run, with the parameter {:?} and {} ranks; it can't be "
+                "started on other terms",
+                name, world->terms.parameter, world->ranks);
+  }
   if (directory.world(name) != nullptr) {
     return fail(PSET_BAD_ARGUMENT, "the job has had a world named {}, and no name is used twice",
                 name);
@@ -38,8 +53,7 @@ Result<> check_start(const StartWorld& start, const Directory& directory, const 
 }
 
 // Edits each set that has one of those slots, but for the unions, which follow.
-void succeed(const Successors& successors, const std::string& world, const Directory& directory,
-             Draft& draft) {
+void succeed(const Successors& successors, const Directory& directory, Draft& draft) {
   const auto is_leaving = [&](Slot slot) { return successors.contains(owner(slot)); };
   const auto mend = [&](const SetPointer& set) {
     const std::string& name = set->id.name;
@@ -54,7 +68,11 @@ void succeed(const Successors& successors, const std::string& world, const Direc
     std::erase(slots, 0);
   };
   if (directory.has_only_worlds()) {
-    mend(directory.view().find(world));
+    std::set<std::string_view> worlds;
+    for (const auto& [slot, successor] : successors) {
+      if (const WorldRecord* world = directory.world_of(slot)) worlds.insert(world->name());
+    }
+    for (const std::string_view world : worlds) mend(directory.view().find(world));
   } else {
     directory.view().for_each(mend);
   }
@@ -109,6 +127,7 @@ Result<> check_end(const EndWorld& ending, const Directory& directory) {
 
 Result<Change> plan_start(const StartWorld& start, const Directory& directory,
                           const Startup& startup, SparePicker spares, Effort& spent) {
+  if (is_inherited(start, directory)) return Change();
   if (Result<> checked = check_start(start, directory, startup); !checked)
     return tl::unexpected(checked.error());
   spares.bar_late_nodes();
@@ -132,23 +151,32 @@ Result<Change> plan_start(const StartWorld& start, const Directory& directory,
 
 Result<Change> plan_world_end(const EndWorld& ending, const Directory& directory,
                               const Startup& startup, Effort& spent) {
-  if (Result<> checked = check_end(ending, directory); !checked)
-    return tl::unexpected(checked.error());
-  const std::string& name = ending.world.name;
-  const WorldRecord& world = *directory.world(name);
-  if (world.end) return Change();
-  End end{ending.end.status, ending.end.reason};
-  if (end.status == 0 && ending.world.version != Version())
-    end = loss_of_a_program(directory, world).value_or(end);
+  return check_end(ending, directory).map([&] {
+    if (directory.world(ending.world.name)->end) return Change();
+    return plan_world_ends({&ending, 1}, directory, startup, spent);
+  });
+}
+
+Change plan_world_ends(std::span<const EndWorld> endings, const Directory& directory,
+                       const Startup& startup, Effort& spent) {
+  Change change{.values_stay = ValuesStay()};
   Successors leaving;
-  for (const Slot slot : directory.view().find(name)->members.slots()) leaving[owner(slot)] = {};
+  std::set<std::string> own_sets;
+  for (const auto& [world, asked] : endings) {
+    End end{asked.status, asked.reason};
+    if (end.status == 0 && world.version != Version())
+      end = loss_of_a_program(directory, *directory.world(world.name)).value_or(end);
+    change.worlds_ended.push_back({world, std::move(end)});
+    for (const Slot slot : directory.view().find(world.name)->members.slots())
+      leaving[owner(slot)] = {};
+    own_sets.merge(sets_within(world.name, directory.view()));
+  }
   Draft draft(directory.view(), spent);
-  erase_unfollowed(sets_within(name, directory.view()), startup, draft);
-  succeed(leaving, name, directory, draft);
-  return Change{.sets = draft.finish(),
-                .values_stay = ValuesStay(),
-                .released = released_of(leaving, directory, startup),
-                .worlds_ended = {{ending.world, std::move(end)}}};
+  erase_unfollowed(std::move(own_sets), startup, draft);
+  succeed(leaving, directory, draft);
+  change.sets = draft.finish();
+  change.released = released_of(leaving, directory, startup);
+  return change;
 }
 
 Result<Change> plan_swap(const Swap& swap, NodeId node, const Directory& directory,
@@ -173,7 +201,7 @@ Result<Change> plan_swap(const Swap& swap, NodeId node, const Directory& directo
     change.enlisted.push_back({taken[place]});
   }
   Draft draft(directory.view(), spent);
-  succeed(successors, world.name(), directory, draft);
+  succeed(successors, directory, draft);
   change.sets = draft.finish();
   change.released = released_of(successors, directory, startup);
   return change;

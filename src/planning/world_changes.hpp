@@ -7,7 +7,8 @@
 
 namespace pset {
 
-// Makes the world's set from spare slots, on as few nodes as it can.
+// Makes the world's set from spare slots, on as few nodes as it can. The change is empty if the job
+// has inherited that very world.
 [[nodiscard]] Result<Change> plan_start(const StartWorld& start, const Directory& directory,
                                         const Startup& startup, SparePicker spares, Effort& spent);
 
@@ -16,6 +17,10 @@ namespace pset {
 // change.
 [[nodiscard]] Result<Change> plan_world_end(const EndWorld& ending, const Directory& directory,
                                             const Startup& startup, Effort& spent);
+
+// The same in one epoch for several worlds, each of which must have its set and no end yet.
+[[nodiscard]] Change plan_world_ends(std::span<const EndWorld> endings, const Directory& directory,
+                                     const Startup& startup, Effort& spent);
 
 // Gives the ranks that a running world has on the node to spares on nodes that it has never
 // suspected. Its slots there become spares, so a world that always fails uses up none.

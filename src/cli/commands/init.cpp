@@ -5,7 +5,7 @@
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
 #include "cli/daemons.hpp"
-#include "cli/run/finished_worlds.hpp"
+#include "cli/run/earlier_runs.hpp"
 #include "cli/run/job_plan.hpp"
 #include "cli/words.hpp"
 #include "local/end_note.hpp"

@@ -71,14 +71,6 @@ admin::Status await_job(const std::filesystem::path& dir, Duration patience) {
   }
 }
 
-// From the log, since a daemon forgets the layout once its sets exist.
-Layout layout_in(const Entry& first) {
-  for (const Change& change : JobLog::batch_of(first).changes) {
-    if (change.layout) return *change.layout;
-  }
-  return {};
-}
-
 // The layout's rank that comes first in the set. A union begins with its first parent.
 uint32_t root_rank_of(const Layout& layout, const std::string& name) {
   const auto set = std::ranges::find(layout.sets, name, &LayoutSet::name);
@@ -117,8 +109,9 @@ int launch(const Context& context, const LaunchOptions& options) {
   const admin::Status status = await_job(context.dir, options.patience);
   if (status.ended) return conclude(context.out, *status.ended);
 
+  // From the log, since a daemon forgets the layout once its sets exist.
   EntryPointer first = JobLog(context.dir).entry(Index(1));
-  const Layout layout = layout_in(*first);
+  const Layout layout = JobLog::layout_in(*first);
   JobHosts hosts(context.dir, *std::exchange(first, nullptr));
   launch::Plan plan = flags.plan(layout, context.program);
   plan.binder = flags.binding.binder(hosts.part_of(status), flags.slots,

@@ -7,7 +7,7 @@
 #include "cli/daemons.hpp"
 #include "cli/history/job_log.hpp"
 #include "cli/observer.hpp"
-#include "cli/run/finished_worlds.hpp"
+#include "cli/run/earlier_runs.hpp"
 #include "cli/run/local_cluster.hpp"
 #include "cli/run/run_status.hpp"
 #include "cli/run/tasks.hpp"

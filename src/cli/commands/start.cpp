@@ -42,7 +42,8 @@ StartWorld request_for(const StartOptions& options, const std::vector<WorldRecor
         worlds, [&](const WorldRecord& world) { return answers_to(world, options.like); });
     if (model == worlds.end()) throw unknown_world(options.like, worlds);
     terms = model->terms;
-    // The launchers may have a --program for the model by this name.
+    // The launchers may have a --program by either of these names.
+    if (terms.model.empty()) terms.model = options.like;
     if (terms.group.empty()) terms.group = model->name();
     if (request.ranks == 0) request.ranks = model->ranks;
     if (request.ranks == 0)
@@ -52,7 +53,7 @@ StartWorld request_for(const StartOptions& options, const std::vector<WorldRecor
   terms.copy = copy_in(options.name);
   terms.program = options.program.value_or(terms.program);
   terms.parameter = options.parameter.value_or(terms.parameter);
-  terms.service = terms.service || options.service;
+  terms.service = options.service;
   return request;
 }
 

@@ -29,8 +29,10 @@ std::vector<WorldRecord> choose(std::vector<WorldRecord> worlds, const Names& na
 }
 
 // The one world of a job that declares none ends with the job.
-void inherit_end(WorldRecord& world, bool is_declared, const std::optional<End>& job) {
-  if (!is_declared) world.end = job;
+void inherit_end(WorldRecord& world, const Directory& directory, bool have_launchers_failed_it) {
+  if (directory.declares_worlds()) return;
+  world.end = directory.concluded();
+  if (have_launchers_failed_it && world.state.may_have_only_met()) --world.state.restarts;
 }
 
 template <class NodeOf>
@@ -68,13 +70,18 @@ Json worlds_in_log(const std::filesystem::path& dir, const Names& names) {
   Replay replay(dir);
   if (replay.lacks_entries()) throw Failure(PSET_SYSTEM_ERROR, "{}", replay.gap());
   replay.warn_of_gap();
-  replay.run([](const Event& /*event*/) {});
   const Directory& directory = replay.directory();
+  bool have_launchers_failed_it = false;
+  replay.run([&](const Event& event) {
+    const Change* change = event.change;
+    if (change != nullptr && change->end && change->end->status != 0)
+      have_launchers_failed_it = is_launcher(directory, change->author);
+  });
   std::vector<WorldRecord> worlds;
   for (const auto& [name, world] : directory.worlds()) worlds.push_back(world);
   Json rows = Json::array();
   for (WorldRecord& world : choose(std::move(worlds), names)) {
-    inherit_end(world, directory.declares_worlds(), directory.concluded());
+    inherit_end(world, directory, have_launchers_failed_it);
     std::vector<uint32_t> members;
     if (const SetPointer set = directory.view().find(world.name())) {
       for (uint32_t rank = 0; rank < set->members.size(); ++rank)

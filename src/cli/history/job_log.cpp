@@ -196,6 +196,13 @@ std::optional<IndexedEntry> JobLog::after(Index index) {
 
 EntryPointer JobLog::entry(Index index) { return must(only_at(index, recall(index.previous()))); }
 
+Layout JobLog::layout_in(const Entry& first) {
+  for (Change& change : batch_of(first).changes) {
+    if (change.layout) return *std::move(change.layout);
+  }
+  return {};
+}
+
 std::optional<End> JobLog::end() {
   for (const IndexedEntry& told : told_) {
     for (const Change& change : batch_of(*told.entry).changes) {

@@ -30,6 +30,7 @@ class JobLog {
   [[nodiscard]] const std::string& gap() const { return gap_; }
   // Whether the gap has entries that this node knew of, or may: the log is damaged, cut or behind.
   [[nodiscard]] bool lacks_entries() const { return lacks_entries_ && !gap_.empty(); }
+  [[nodiscard]] bool is_damaged() const { return log_ && !log_->damage().empty(); }
   // The next one that is kept. Compaction drops entries that have only meetings, or nothing.
   [[nodiscard]] std::optional<IndexedEntry> after(Index index);
   // One that is kept.
@@ -37,6 +38,8 @@ class JobLog {
   [[nodiscard]] static Batch batch_of(const Entry& entry) {
     return unfold_commits(must(decode<Batch>(entry.batch)));
   }
+  // Of a job's first entry: the whole layout, with all that it has inherited.
+  [[nodiscard]] static Layout layout_in(const Entry& first);
   [[nodiscard]] std::optional<End> end();
   // Whether the file has any end, though it may be provisional, or not known to be committed.
   [[nodiscard]] bool may_have_an_end();

@@ -8,7 +8,7 @@
 #include "base/duration.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "cli/run/finished_worlds.hpp"
+#include "cli/run/earlier_runs.hpp"
 #include "layout_file/layout_file.hpp"
 
 namespace pset::cli {
@@ -41,7 +41,7 @@ void JobPlan::add_flags(CLI::App& app) {
       ->type_name("FILE")
       ->check(refuse_empty);
   app.add_option("--after", after,
-                 "An earlier run's log, whose finished worlds don't run again; may be repeated")
+                 "An earlier run's log, whose worlds this run inherits; may be repeated")
       ->type_name("DIR")
       ->allow_extra_args(false)
       ->check(refuse_empty)
@@ -87,9 +87,7 @@ admin::Init JobPlan::request() const {
   if (!layout_file.empty()) {
     init.layout = must(parse_layout(must(read_text_file(layout_file)), layout_file));
   }
-  if (init.layout.declares_worlds()) {
-    for (const std::string& dir : after) leave_out(init.layout, finished_worlds_in(dir));
-  }
+  inherit_worlds(init.layout, after);
   return init;
 }
 

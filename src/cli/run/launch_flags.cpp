@@ -99,7 +99,24 @@ std::set<std::string> sets_that_span_worlds(const Layout& layout, const RanksByS
   return spanning;
 }
 
-// A --program that no world of the layout names may be for one that `pset start` will.
+// A world whose --program is misspelt would run the command after -- in its place.
+void check_program_names(const std::vector<launch::Program>& programs, const Layout& layout) {
+  std::set<std::string> known(layout.programs.begin(), layout.programs.end());
+  for (const LayoutSet& set : layout.sets) known.insert(set.name);
+  for (const WorldTerms& world : layout.worlds) known.insert({world.group, world.program});
+  for (const auto& [world, ranks] : layout.finished)
+    known.insert({world.set, world.group, world.program});
+  known.erase("");
+  for (const launch::Program& program : programs) {
+    if (program.set.empty() || known.contains(program.set)) continue;
+    throw Failure(PSET_BAD_ARGUMENT,
+                  "--program: {}. If only pset start uses that name, put programs = [{:?}] at the "
+                  "top of the layout",
+                  unknown_name("set or program", program.set, std::vector(known.begin(), known.end())).what(),
+                  program.set);
+  }
+}
+
 void plan_worlds(launch::Plan& plan, const Layout& layout, const RanksBySet& sets,
                  uint64_t keep_bytes) {
   if (plan.in_place) {
@@ -112,9 +129,13 @@ void plan_worlds(launch::Plan& plan, const Layout& layout, const RanksBySet& set
   for (const WorldTerms& world : layout.worlds) {
     for (const launch::Program& program : plan.programs) {
       const auto part = sets.find(program.set);
-      if (part != sets.end() &&
-          length(without(part->second, sets.at(world.set))) < length(part->second))
-        plan.parts_of_worlds[world.set].insert(program.set);
+      if (part == sets.end() ||
+          length(without(part->second, sets.at(world.set))) == length(part->second))
+        continue;
+      plan.parts_of_worlds[world.set].insert(program.set);
+      // For a world that is started like the whole group, which one copy's own command is not for.
+      if (!world.group.empty() && program.set != world.set)
+        plan.parts_of_worlds[world.group].insert(program.set);
     }
     const std::vector<launch::Program> programs = plan.programs_for(world);
     if (programs.empty() && !world.program.empty()) {
@@ -128,6 +149,7 @@ void plan_worlds(launch::Plan& plan, const Layout& layout, const RanksBySet& set
     check_programs(world.set, programs, plan, sets);
     if (world.limits.keep.value_or(keep_bytes) != 0) check_no_set_shrinks(world.set, layout, sets);
   }
+  check_program_names(plan.programs, layout);
 }
 
 bool is_linked_to_library(const launch::Program& program) {

@@ -12,10 +12,11 @@
 namespace pset::launch {
 
 // Each world has another port, so that a replaced rank can't join the new ones, and no closed
-// connection holds it. Outgoing connections get none from that range.
+// connection holds it. Outgoing connections get none from that range. Worlds that may share a
+// node have theirs from the log.
 std::optional<uint16_t> root_port_of(const World& world) {
   if (!world.root) return std::nullopt;
-  const uint16_t port = default_port_for(world.name());
+  const uint16_t port = world.root_port != 0 ? world.root_port : default_port_for(world.name());
   return port == port_of(*world.root) ? port ^ 1 : port;
 }
 

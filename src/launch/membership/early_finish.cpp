@@ -9,29 +9,18 @@ using How = RanksEnded::How;
 constexpr Duration kTimeToMeet = 2 * kTickInterval;
 
 void EarlyFinish::arrive(Time now, const Ending& ending, bool is_in_doubt, Membership& membership) {
-  if (plan_.in_place) return membership.arrive(ending);
+  membership.arrive(ending);
+  if (plan_.in_place) return;
   const bool has_finished = ending.kind == Ending::Kind::kFinished && !is_in_doubt;
-  const bool stays_away = has_finished && lacks_nodes();
-  ended_ = Ended{ending, has_finished, lacks_nodes() ? now : now + kTimeToMeet, stays_away};
-  if (!stays_away) membership.arrive(ending);
+  ended_ = Ended{has_finished, lacks_nodes() ? now : now + kTimeToMeet};
 }
 
-std::optional<End> EarlyFinish::serve(Time now, bool is_all_saved, Membership& membership) {
-  if (!ended_) return std::nullopt;
-  Ended& ended = *ended_;
+void EarlyFinish::serve(Time now, bool is_all_saved) {
+  if (!ended_) return;
   // Our arrival stands if this node is lost, and the job must then not wait for its report.
   // A node of many worlds keeps its stake, which is only for the members that it has at the end.
-  if (ended.has_finished && is_all_saved && !plan_.many_worlds) daemon_.set_stake(Stake::kNone);
-  tell(now, ended, is_all_saved);
-  if (!ended.stays_away || ended.has_ended_job) return std::nullopt;
-  // Only slots that are in the set keep another world from beginning as the job ends.
-  if (!is_current() || membership.lease().until == Time()) {
-    ended.stays_away = false;
-    membership.arrive(ended.ending);
-    return std::nullopt;
-  }
-  ended.has_ended_job = logged().finished.count() >= world_.ranks_by_node().size();
-  return ended.has_ended_job ? std::optional(End{0, "every rank has exited"}) : std::nullopt;
+  if (ended_->has_finished && is_all_saved && !plan_.many_worlds) daemon_.set_stake(Stake::kNone);
+  tell(now, *ended_, is_all_saved);
 }
 
 bool EarlyFinish::outlives_versions() const {
@@ -45,9 +34,7 @@ bool EarlyFinish::is_current() const { return logged().set == world_.set && logg
 std::optional<How> EarlyFinish::news(const Ended& ended, bool is_all_saved) const {
   // While the world has its version, our arrival asks for a new one, which ends it.
   if (!ended.has_finished) return lacks_nodes() ? std::optional(How::kUnfinished) : std::nullopt;
-  // Rank 0's launcher alone declares a hang.
-  const bool keeps_watch = world_.is_local(0) && plan_.watch.progress_limit != Duration();
-  return is_all_saved && daemon_.is_logged() && !keeps_watch ? How::kDispensable : How::kFinished;
+  return is_all_saved && daemon_.is_logged() ? How::kDispensable : How::kFinished;
 }
 
 void EarlyFinish::tell(Time now, Ended& ended, bool is_all_saved) {
@@ -60,7 +47,7 @@ void EarlyFinish::tell(Time now, Ended& ended, bool is_all_saved) {
   const std::optional<How> how = news(ended, is_all_saved);
   if (!how || how <= ended.told) return;
   ended.asked = how;
-  submit(ended.request, plan_.dir, {WorldNote{world_.set, RanksEnded{*how}}});
+  submit(ended.request, plan_.dir, {WorldNote{world_.set, RanksEnded{*how, world_.size()}}});
 }
 
 }  // namespace pset::launch

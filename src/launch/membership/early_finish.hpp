@@ -1,10 +1,9 @@
 // Lets a world finish though it loses nodes whose ranks have finished.
 //
 // A launcher whose ranks have finished before the others' says so in the log. If such a node is
-// then replaced, the log keeps the world current, and the other ranks run on. A meeting on the new
-// version would begin another world, so launchers that finish from then on stay away from it, and
-// end the job once the log shows that every node has finished. Any other end of a node's ranks ends
-// the world in the log, and everybody comes to that meeting.
+// then replaced, the log keeps the world current, and the other ranks run on. The planner holds
+// back the new version's meeting meanwhile, and ends the world once every node has finished. Any
+// other end of a node's ranks ends the attempt in the log, and lets that meeting hold.
 #pragma once
 
 #include "launch/membership/membership.hpp"
@@ -23,25 +22,23 @@ class EarlyFinish {
   void begin() { ended_.reset(); }
   // The ranks are gone. A finish that `is_in_doubt` counts only if the whole world meets on it.
   void arrive(Time now, const Ending& ending, bool is_in_doubt, Membership& membership);
-  // Returns the job's end, once, if no meeting can bring it about. `is_all_saved` says that the
-  // ranks' output is written, and that their last checkpoint in memory is settled.
-  [[nodiscard]] std::optional<End> serve(Time now, bool is_all_saved, Membership& membership);
+  // `is_all_saved` says that the ranks' output is written, and that their last checkpoint in memory
+  // is settled.
+  void serve(Time now, bool is_all_saved);
 
   // While this holds, only the log's word ends the world, and a new version does not.
   [[nodiscard]] bool outlives_versions() const;
   // The world has lost a node, and goes on.
   [[nodiscard]] bool lacks_nodes() const;
+  [[nodiscard]] bool has_finished() const { return ended_ && ended_->has_finished; }
   [[nodiscard]] bool is_dispensable() const {
     return ended_ && ended_->told == RanksEnded::How::kDispensable;
   }
 
  private:
   struct Ended {
-    Ending ending;
     bool has_finished = false;  // beyond doubt
     Time tell_at;
-    bool stays_away = false;  // from the meeting
-    bool has_ended_job = false;
     std::optional<RanksEnded::How> told;   // as far as the log is known to have it
     std::optional<RanksEnded::How> asked;  // by `request`
     Errand<Result<>> request;

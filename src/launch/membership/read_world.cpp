@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/address.hpp"
+#include "client/handles.hpp"
 #include "launch/membership/async_calls.hpp"
 
 namespace pset::launch {
@@ -62,6 +63,10 @@ Result<uint32_t> program_of(const Plan& plan, const LocalRank& rank) {
     return fail(PSET_BAD_ARGUMENT, "the launcher on {} has no --program {}=COMMAND", plan.node_name,
                 plan.program_name);
   }
+  if (plan.programs.empty()) {
+    return fail(PSET_BAD_ARGUMENT,
+                "the launchers have no one command for it; name one with pset start --program");
+  }
   return fail(PSET_BAD_ARGUMENT, "there is no program for rank {}, which is only in {}", rank.rank,
               fmt::join(rank.sets, ", "));
 }
@@ -116,6 +121,7 @@ Result<Met> read_meeting(const Plan& plan, pset_process& reader, const pset_resu
   }
   if (const auto root = plan.host_of(NodeId(node_of(reader, pset_set_member(meeting.set, 0)))))
     world.root = root->address;
+  world.root_port = meeting.set->past.root_port;
   for (uint32_t slot = 0; slot < slot_ids.size(); ++slot) {
     const int64_t rank = pset_set_rank(meeting.set, slot_ids[slot]);
     if (rank < 0) continue;

@@ -1,6 +1,7 @@
 #include "launch/membership/slot_lease.hpp"
 
 #include "client/handles.hpp"
+#include "directory/wholeness.hpp"
 
 namespace pset::launch {
 namespace {
@@ -71,7 +72,7 @@ void WorldLease::follow(const View& view) {
   const SetPointer newest = view.find(set_->id.name);
   // The ranks keep what is left of their lease, until the runner knows whether theirs was the last
   // attempt. The end may have ousted them.
-  if (!newest && is_declared_) {
+  if (is_declared_ && has_world_ended(view, set_->id.name)) {
     if (!std::exchange(has_ended_, true)) has_lost_slot_ = owes_surrender_ = true;
     return;
   }

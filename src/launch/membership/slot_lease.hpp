@@ -36,8 +36,7 @@ class Surrenders {
 
 class WorldLease {
  public:
-  // The ledger is the node's, and must outlive this. A declared world's set is deleted only by its
-  // end.
+  // The ledger is the node's, and must outlive this.
   WorldLease(SurrenderLedger& ledger, bool is_declared)
       : ledger_(ledger), is_declared_(is_declared) {}
 

@@ -4,6 +4,7 @@
 
 #include "client/handles.hpp"
 #include "directory/limits.hpp"
+#include "directory/wholeness.hpp"
 #include "launch/membership/read_world.hpp"
 #include "wire/stream.hpp"
 
@@ -24,14 +25,14 @@ void WorldSlots::serve(Time now) {
     if (meeting) begin_world(*meeting);
   } else if (const std::optional<Checked> checked = check()) {
     job_.serve(now);  // a check does not tell the job's end from a new version
-    if (!job_.is_over() && !has_lost_set(observer_->link->read_lease().view))
+    if (!job_.is_over() && !has_ended(observer_->link->read_lease().view))
       events_.emplace_back(*checked);
   }
 }
 
-// Only its end deletes a declared world's set. The runner hears of that end from the daemon.
-bool WorldSlots::has_lost_set(const View& view) const {
-  return plan_.many_worlds && !view.find(plan_.set);
+// The runner hears how it has ended from the daemon, which may be sooner or later than this.
+bool WorldSlots::has_ended(const View& view) const {
+  return plan_.many_worlds && has_world_ended(view, plan_.set);
 }
 
 void WorldSlots::end_world(const End& end) {
@@ -53,7 +54,7 @@ void WorldSlots::ask_for_end(Time now) {
 bool WorldSlots::has_moved_on() {
   if (!plan_.many_worlds || job_.is_over()) return false;
   if (!is_end_refused_ && (running_ || pool_.claim(plan_.set))) return false;
-  return !has_lost_set(observer_->link->read_lease().view);
+  return !has_ended(observer_->link->read_lease().view);
 }
 
 // Slots that are still members ask for a new version, since their ranks will not run in this one.
@@ -93,10 +94,11 @@ std::vector<std::string> WorldSlots::name_lost_nodes(const World& world) const {
 }
 
 void WorldSlots::follow(const pset_view& view) {
+  if (has_ended(*view.view)) return;  // no attempt follows, whatever has become of its set
   latest_world_ = view.view->all_meetings(plan_.set) - view.view->meetings(plan_.set);
   versions_[latest_world_] = set_in(view, plan_.set);
   if (versions_.size() > 2) versions_.erase(versions_.begin());
-  if (!lingering_ || !running_ || has_lost_set(*view.view)) return;
+  if (!lingering_ || !running_) return;
   pset_set* found = nullptr;
   pset_view_set(&view, plan_.set.c_str(), &found);
   SetHandle newest(found);
@@ -124,7 +126,7 @@ std::optional<Checked> WorldSlots::check() {
 
 // Ranks also need a lease, which they lose as soon as their slots are out of the set.
 bool WorldSlots::is_current(const pset_view& latest) {
-  if (outlives_versions_ || has_lost_set(*latest.view)) return running_;
+  if (outlives_versions_ || has_ended(*latest.view)) return running_;
   return running_ && pset_view_version(&latest, plan_.set.c_str()) == pset_set_version(set_.get());
 }
 

@@ -28,7 +28,7 @@ class WorldSlots : public Membership {
   [[nodiscard]] bool is_current(const pset_view& latest) override;
 
   void ask_for_end(Time now);
-  [[nodiscard]] bool has_lost_set(const View& view) const;
+  [[nodiscard]] bool has_ended(const View& view) const;
   void begin_world(SlotPool::Meeting& meeting);
   [[nodiscard]] std::vector<std::string> name_lost_nodes(const World& world) const;
   [[nodiscard]] std::optional<Checked> check();

@@ -27,6 +27,8 @@ Plan plan_for_world(const Plan& node, const WorldTerms& terms) {
   retries.limit = limits.retry_for.value_or(retries.limit);
   if (limits.restart_on)
     retries.statuses = parse_statuses(*limits.restart_on).value_or(retries.statuses);
+  // The launcher's limit is for the worlds that compute, and a service may have nothing to do.
+  if (terms.service) plan.watch.progress_limit = {};
   plan.watch.progress_limit = limits.progress_limit.value_or(plan.watch.progress_limit);
   plan.watch.progress_file = limits.progress_file.value_or(plan.watch.progress_file);
   return plan;

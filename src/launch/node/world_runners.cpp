@@ -56,6 +56,21 @@ void WorldRunners::remove_done() {
   // This also frees the outputs that have been written since they were closed.
   if (std::string why = outputs_.loss(); !why.empty())
     node_.supervision.note_loss({kResultsLost, std::move(why)});
+  // The world's later attempts may run elsewhere, and must not get 0.
+  for (const std::string& name : outputs_.lossy_worlds()) node_.supervision.note_lost_output(name);
+  report_services();
+}
+
+// Ranks that have called pset_end go on to write their results, and may need a service for that.
+void WorldRunners::report_services() {
+  if (!node_.supervision.notice().ended) return;
+  bool has_service = false;
+  for (const auto& runner : runners_) {
+    if (!runner->has_ranks()) continue;
+    if (!runner->is_service()) return;
+    has_service = true;
+  }
+  if (has_service) node_.supervision.note_only_serves();
 }
 
 bool WorldRunners::has_one_before(WorldRunner::Step step) const {

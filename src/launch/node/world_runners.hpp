@@ -33,6 +33,7 @@ class WorldRunners {
 
  private:
   [[nodiscard]] Result<> add(const WorldTerms& terms);
+  void report_services();
 
   const Plan& plan_;
   const NodeServices& node_;

@@ -356,6 +356,10 @@ void Machine::on(PeersGone /*gone*/) {
   kill_ranks();
 }
 
+void Machine::on(NotNeeded /*needless*/) {
+  if (std::exchange(finishing_, false)) leave(0, SIGTERM);
+}
+
 void Machine::on(Tick tick) {
   leased_until_ = tick.lease.until;
   job_held_ = tick.held;

@@ -121,6 +121,9 @@ struct WindDown {};
 // The node's ranks wait in MPI_Init or MPI_Finalize for ranks that will never come.
 struct PeersGone {};
 
+// The ranks are a service's, the job has ended, and all other worlds' ranks are gone.
+struct NotNeeded {};
+
 // Comes after each Met, and by Machine::deadline().
 struct Tick {
   Lease lease;           // of the last Met's world
@@ -131,7 +134,7 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
 using Event = std::variant<Met, RankExited, RankFailed, Flapped, RanksGone, Checked, Confirmed,
                            JobEnded, Unfit, Signalled, Tick, FilesRemoved, CheckpointKept, LockHeld,
-                           MustStay, WindDown, PeersGone>;
+                           MustStay, WindDown, PeersGone, NotNeeded>;
 
 // ---- Effects ----
 
@@ -278,6 +281,7 @@ class Machine {
   void on(Signalled signalled);
   void on(WindDown);
   void on(PeersGone);
+  void on(NotNeeded);
   void on(Tick tick);
 
   [[nodiscard]] bool has_same_members(const World& next) const;

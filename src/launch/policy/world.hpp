@@ -53,6 +53,7 @@ struct World {
   std::vector<uint32_t> ips;          // of those nodes' daemons
   View view;                          // at its meeting
   std::function<View()> latest_view;  // for any thread
+  uint32_t root_port = 0;             // as in the log's Met
   bool is_last_chance = false;        // see Crashes::is_last_chance()
 
   [[nodiscard]] uint32_t size() const { return in_place ? in_place->size : nodes.size(); }

@@ -62,7 +62,7 @@ Result<std::unique_ptr<Output>> Output::open(size_t slots, bool label, int lock,
         output->done_ = done.get_future();
         output->thread_ = std::thread([self = output.get(), done = std::move(done)]() mutable {
           self->run();
-          self->close_file();
+          self->call_on_file(::close);
           done.set_value();
         });
         return std::move(output);
@@ -112,6 +112,7 @@ std::string Output::named(std::string_view text) const {
 }
 
 Result<Output::Outlets> Output::assign(size_t slot, uint32_t rank) {
+  sync_ = Sync::kUnasked;
   Slot& chosen = slots_[slot];
   const std::string label =
       label_ ? fmt::format("{}{}{}: ", world_, world_.empty() ? "" : "/", rank) : "";
@@ -194,6 +195,14 @@ bool Output::is_drained() {
   return added_.empty() && !idle_on_.empty() && poll(idle_on_.data(), idle_on_.size(), 0) == 0;
 }
 
+bool Output::is_saved() {
+  if (!is_drained()) return false;
+  if (!has_own_file() || bytes_read_ == 0) return true;
+  if (Sync unasked = Sync::kUnasked; sync_.compare_exchange_strong(unasked, Sync::kAsked))
+    eventfd_write(bell_.get(), 1);
+  return sync_ == Sync::kDone;
+}
+
 void Output::set_idle_on(const std::vector<pollfd>& watched) {
   const std::lock_guard lock(mutex_);
   idle_on_ = watched;
@@ -218,6 +227,11 @@ void Output::run() {
     poll(watched.data(), watched.size(), finishing ? 0 : static_cast<int>(wait.count()));
     set_idle_on({});
     if (eventfd_t rings = 0; watched.back().revents != 0) eventfd_read(bell_.get(), &rings);
+    if (Sync step = Sync::kAsked; sync_.compare_exchange_strong(step, Sync::kUnderWay)) {
+      call_on_file(fdatasync);
+      step = Sync::kUnderWay;
+      sync_.compare_exchange_strong(step, Sync::kDone);
+    }
     const Time last_polled = std::exchange(polled, current_time());
     patience = kIdle;
     std::set<const Descriptor*> served;
@@ -294,11 +308,12 @@ int Output::target_of(const Channel& channel) const {
   return has_own_file() && channel.stream != &own_errors_ ? file_.load() : channel.target;
 }
 
-// A network file system may tell of a failed write only now.
-void Output::close_file() {
+// A network file system may tell of a failed write only at a sync or a close. Pipes and devices
+// have no sync.
+void Output::call_on_file(int (*call)(int)) {
   if (!has_own_file()) return;
   ++file_calls_;
-  const bool has_failed = ::close(file_) != 0 && errno != EINTR;
+  const bool has_failed = call(file_) != 0 && errno != EINTR && errno != EINVAL && errno != EROFS;
   ++file_calls_;
   if (has_failed) complain();
 }

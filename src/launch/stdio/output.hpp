@@ -41,6 +41,9 @@ class Output {
   void print_to(Descriptor file);
   [[nodiscard]] bool has_own_file() const { return file_ >= 0; }
 
+  // Empty unless it is for one of many.
+  [[nodiscard]] const std::string& world() const { return world_; }
+
   // Begins what finish() waits for. No rank may be left.
   void close();
   // All has been written since close(), or is in loss().
@@ -68,6 +71,9 @@ class Output {
   [[nodiscard]] bool is_busy() const { return busy_; }
   // All that has been printed so far has been written, or is in loss().
   [[nodiscard]] bool is_drained();
+  // The same, and its own file has been synced since, so that no later error can lose any of it.
+  // Call it again and again once the ranks are gone.
+  [[nodiscard]] bool is_saved();
   // Of all that has been printed so far, but for the launcher's own lines.
   [[nodiscard]] uint64_t bytes_read() const { return bytes_read_; }
 
@@ -105,7 +111,7 @@ class Output {
                                        const std::string& label, const Descriptor* stream);
   [[nodiscard]] bool update(std::vector<Channel>& channels);
   void run();
-  void close_file();
+  void call_on_file(int (*call)(int));
   void complain();
   [[nodiscard]] std::string named(std::string_view text) const;
   [[nodiscard]] int target_of(const Channel& channel) const;
@@ -124,6 +130,8 @@ class Output {
   bool out_of_turn_ = false;  // the lock's holder seems to be stopped
   std::atomic<bool> complained_ = false;
   std::string loss_;  // before it came here
+  enum class Sync : uint8_t { kUnasked, kAsked, kUnderWay, kDone };
+  std::atomic<Sync> sync_ = Sync::kUnasked;  // since the last assign()
   std::atomic<bool> has_open_line_ = false;
   std::atomic<bool> busy_ = false;
   std::atomic<uint64_t> bytes_read_ = 0;

@@ -34,16 +34,20 @@ void WorldOutputs::close(Output& output) {
 void WorldOutputs::drop_finished() {
   entries_.remove_if([this](const Entry& entry) {
     if (!entry.output->has_finished()) return false;
-    if (loss_.empty()) loss_ = entry.output->loss();
+    note_loss_of(*entry.output);
     return true;
   });
 }
 
+void WorldOutputs::note_loss_of(const Output& output) {
+  std::string why = output.loss();
+  if (!why.empty() && !output.world().empty()) lossy_worlds_.insert(output.world());
+  if (loss_.empty()) loss_ = std::move(why);
+}
+
 std::string WorldOutputs::loss() {
   drop_finished();
-  for (const Entry& entry : entries_) {
-    if (loss_.empty()) loss_ = entry.output->loss();
-  }
+  for (const Entry& entry : entries_) note_loss_of(*entry.output);
   return loss_;
 }
 
@@ -64,7 +68,7 @@ bool WorldOutputs::finish(Duration limit) {
   bool is_written = true;
   for (Entry& entry : entries_) {
     const bool has_finished = entry.output->finish(limit);
-    if (loss_.empty()) loss_ = entry.output->loss();
+    note_loss_of(*entry.output);
     if (!has_finished) std::ignore = entry.output.release();
     is_written = is_written && has_finished;
   }

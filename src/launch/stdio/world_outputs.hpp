@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "launch/policy/options.hpp"
 #include "launch/stdio/output.hpp"
@@ -21,6 +22,8 @@ class WorldOutputs {
 
   // As Output's, for all worlds, the closed ones too.
   [[nodiscard]] std::string loss();
+  // The worlds that have had a loss, as of the last loss().
+  [[nodiscard]] const std::set<std::string>& lossy_worlds() const { return lossy_worlds_; }
   [[nodiscard]] bool is_drained();
   // False if some output was given up. That one is never freed, since its thread still needs it.
   bool finish(Duration limit);
@@ -33,11 +36,13 @@ class WorldOutputs {
 
   [[nodiscard]] Result<Descriptor> open_lock();
   void drop_finished();
+  void note_loss_of(const Output& output);
 
   int lock_;
   Descriptor own_lock_;  // if no other launcher shares our output
   std::list<Entry> entries_;
   std::string loss_;  // the first of those that have been dropped
+  std::set<std::string> lossy_worlds_;
 };
 
 }  // namespace pset::launch

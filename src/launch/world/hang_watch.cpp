@@ -79,7 +79,8 @@ bool Watchdog::has_transfer_moved() {
 
 void Watchdog::report(const WorldState& state) {
   if (request_.is_out()) return;
-  if (clock_.is_past_limit() && world_.is_local(0)) {
+  // Rank 0's launcher declares a hang, unless it may be among the finished ones that are lost.
+  if (clock_.is_past_limit() && (world_.is_local(0) || state.lacks_nodes)) {
     submit(request_, plan_.dir,
            {WorldNote{state.set, HangSeen{reports_, plan_.watch.progress_limit}}});
     return;

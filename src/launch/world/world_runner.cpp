@@ -46,7 +46,8 @@ WorldRunner::WorldRunner(std::unique_ptr<Plan> plan, ProgressSigns signs, const 
 void WorldRunner::gather(Time start_until) {
   if (step_ != Step::kRunning) return;
   if (supervision_.owes_output() && output_.is_drained()) supervision_.owe_output(false);
-  const bool is_output_written = output_.is_drained();  // before we look for its loss
+  // Before we look for its loss.
+  const bool is_output_written = (finish_ || early_finish_.has_finished()) && output_.is_saved();
   // Ranks that have left the job are no members, and this node still has their last files.
   if (plan_.in_place && supervision_.stake() == Stake::kResults) stake_on_flush(Stake::kRanks);
   if (std::string why = output_.loss(); !why.empty())
@@ -128,6 +129,11 @@ void WorldRunner::pass_signal_on(int signal, Time sent_to_all) {
     crew_.signal(signal, membership_->latest_world(), sent_to_all);
 }
 
+bool WorldRunner::is_service() const {
+  const supervision::WorldNews* news = supervision_.notice().find(plan_.set);
+  return news != nullptr && news->terms.service;
+}
+
 const World& WorldRunner::last_world() const {
   return plan_.in_place ? rebuilt_ : machine_.world();
 }
@@ -140,8 +146,7 @@ bool WorldRunner::is_over(const SetName& world) const {
 void WorldRunner::follow_other_nodes(bool is_output_written) {
   const Time now = current_time();
   const bool is_safe = is_output_written && !(crew_.keeper() && crew_.keeper()->unsettled());
-  if (auto end = early_finish_.serve(now, is_safe, *membership_))
-    carry_out(EndJob{*std::move(end)});
+  early_finish_.serve(now, is_safe);
   supervision_.send();
   membership_->outlive_versions(early_finish_.outlives_versions());
   if (early_finish_.is_dispensable()) joint_exit_.note_dispensable();
@@ -151,6 +156,8 @@ void WorldRunner::follow_other_nodes(bool is_output_written) {
 
 // To its Machine, a declared world's end is like the job's.
 void WorldRunner::follow_own_end() {
+  if (has_ended_ && is_service() && supervision_.notice().stops_services)
+    events_.emplace_back(NotNeeded{});
   if (has_ended_ || node_.job.is_over()) return;
   const supervision::WorldNews* news = supervision_.notice().find(plan_.set);
   if (news != nullptr && news->end) {

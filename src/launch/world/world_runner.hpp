@@ -78,6 +78,7 @@ class WorldRunner {
   [[nodiscard]] const std::string& name() const { return plan_.set; }
   [[nodiscard]] Output& output() { return output_; }
   [[nodiscard]] bool has_ranks() const { return crew_.has_ranks(); }
+  [[nodiscard]] bool is_service() const;
   [[nodiscard]] Step step() const { return step_; }
   // Only after kRunning.
   [[nodiscard]] const Quit& quit() const { return quit_; }

@@ -240,6 +240,44 @@ def test_a_later_run_leaves_out_the_worlds_that_have_finished(start):
     assert wrong.status() == 2
 
 
+def test_a_damaged_log_of_the_last_run_is_refused(start):
+    first = start(members(3))
+    first.let_exit("m.00")
+    assert first.wait("m.00") == 0
+    first.json("end", "--status", 75)
+    assert first.status() == 75
+    damaged = first.folder / "damaged"
+    damaged.mkdir()
+    (damaged / "log").write_bytes(b"\xff" * 8192)
+
+    refused = start(members(3), "--after", damaged, running=[])
+    assert refused.status() == 2 and "can't tell which worlds" in refused.errors()
+    changed = start(members(3, keys='parameter = "other"'), "--after", first.cluster.dir, running=[])
+    assert changed.status() == 2 and "m.00 has finished with the parameter" in changed.errors()
+    second = start(members(3), "--after", damaged, "--after", first.cluster.dir, running=THREE[1:])
+    assert second.column("state") == ["finished", "running", "running"]
+
+
+def test_a_world_that_is_like_a_service_is_waited_for(start):
+    service = '[[world]]\nname = "io"\nranks = "2-3"\nservice = true\n'
+    job = start(members(1, top='spares = "4-5"') + service, running=["m.00", "io"])
+    job.json("start", "like", "--like", "io", "--wait=1m")
+    job.await_attempt("like")
+    job.let_exit("m.00")
+    assert job.wait("m.00") == 0
+    assert job.column("service") == [True, False, False]
+    job.let_exit("like", status=3)
+    assert job.status() == 3
+
+
+def test_a_name_for_a_program_must_be_in_the_layout(start):
+    flag = "--program=plot=exit 4"
+    assert start(members(1), flag, running=[]).status() == 2
+    job = start(members(1, top='programs = ["plot"]\nspares = "2"'), flag, running=["m.00"])
+    job.json("start", "plots", "--ranks=1", "--program=plot", "--wait=1m")
+    assert job.wait("plots") == 4
+
+
 def test_ranks_that_exit_with_75_end_the_job_only_once_every_launcher_is_signalled(start):
     job = start(members(3), "--spare-nodes=1")
 
