@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs Tidewater, an unmodified MPI program, one with checkpoints in memory, an ensemble, and
 Tidewater in Fortran with the MPI library, each without faults and with them, and compares the
-results."""
+results. The one with checkpoints in memory also runs into a time limit, and is requeued."""
 
 import argparse
 import contextlib
@@ -130,16 +130,24 @@ def show_in_memory(programs: Path, folder: Path) -> bool:
         job.await_line("starting from step [1-9]")
         if not compare(expected, result(job)):
             return False
-    say("The same with --flush, as a chain of two jobs")
+    return show_time_limit(programs, folder, model, expected)
+
+
+def show_time_limit(programs: Path, folder: Path, model: Path, expected: str) -> bool:
+    say("The same with --flush, in an allocation that ends too soon")
     flags = ["--keep", "1M", "--flush", str(folder / "kept")]
     with launch(programs, folder / "in-memory-first", [model, "100"], *flags) as job:
         job.await_line("sealed step 20")
-        say("Ending the job with 75, for a requeue; pset flushes its last checkpoint to disk")
-        job.ask("end", "--status", "75")
-        job.finish()
-    say("The next job has the same flags")
+        say("The time limit: every launcher gets SIGTERM, and the ranks seal and exit with 75")
+        job.signal_launchers(signal.SIGTERM)
+        if (status := job.finish()) != os.EX_TEMPFAIL:
+            raise JobError(f"the job has status {status}, so no script would requeue it")
+        last = re.findall(r"sealed step (\d+)", "\n".join(job.lines))[-1]
+    say("The job has status 75, so it is requeued, with the same flags")
     with launch(programs, folder / "in-memory-second", [model, "0"], *flags) as job:
-        job.await_line("starting from step [1-9]")
+        if (first := job.await_line(r"starting from step (\d+)")[1]) != last:
+            raise JobError(f"the first job had reached step {last}, and this one has {first}")
+        say(f"No step is lost: the first job stopped at step {last}, where this one begins")
         return compare(expected, result(job))
 
 

@@ -119,6 +119,10 @@ class LocalJob:
         for name in "pid", "launcher.pid":
             self.send(int((self.state / f"node{node}" / name).read_text()), signal.SIGKILL)
 
+    def signal_launchers(self, number: signal.Signals) -> None:
+        for pid in [int(file.read_text()) for file in self.state.glob("node*/launcher.pid")]:
+            self.send(pid, number)
+
     def send(self, pid: int, number: signal.Signals) -> None:
         """Signals a part of this job, unless it has gone: its pid may be another's by now."""
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):

@@ -52,7 +52,7 @@ def test_the_demo():
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=600)
     assert demo.returncode == 0, demo.stdout
     for text in ["ocean@2", "was evicted, and is back as spare", "restarting coupled@",
-                 "the world goes on from checkpoint"]:
+                 "the world goes on from checkpoint", "No step is lost"]:
         assert text in demo.stdout
     has_library = (BIN / "tidewater-mpi").exists()
     assert demo.stdout.count("The checksums are equal.") == 5 + has_library
