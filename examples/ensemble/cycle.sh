@@ -3,12 +3,19 @@
 # docs/ensembles.md says how to run it. It runs in run/driver, beside the other worlds' folders.
 #
 # The script is itself a world, so a fault or a requeue runs it again from the top. That is safe,
-# since it starts only the worlds that the job does not know yet.
+# since it keeps each analysis, and starts only the worlds that the job does not know yet.
 set -eu
+trap 'exit 75' TERM # at a time limit, so that the job is requeued
 
 run=$(dirname "$PWD")
 analysis=
 for cycle in 1 2 3; do
+  # Later forecasts have begun from that file, so a forecast that failed must not change it now.
+  if [ -e "analysis$cycle" ]; then
+    analysis=$PWD/analysis$cycle
+    continue
+  fi
+
   for copy in 0 1 2 3; do
     name=forecast$cycle.$copy
     pset worlds "$name" >/dev/null 2>&1 ||
@@ -21,6 +28,7 @@ for cycle in 1 2 3; do
     pset wait --world "$name" --patience 10m >/dev/null && status=0 || status=$?
     case $status in
       0) set -- "$@" "$run/$name/forecast" ;;
+      75) exit 75 ;; # it has saved its state, and goes on in the requeued job
       125) exit 1 ;; # pset could not tell
       *) echo "cycle $cycle goes on without $name" ;;
     esac

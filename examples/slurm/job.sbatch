@@ -30,9 +30,9 @@ set -eu
 
 # ---- On each node, as copies of this script under these names ----
 
-launcher() { # the node's first task runs all of its ranks; it is for Slurm to kill them
+launcher() { # the node's first task runs all of its ranks. If Slurm signals it, Slurm will kill them
   IFS=, read -ra tasks <<<"$SLURM_GTIDS"
-  ((SLURM_LOCALID)) || become launch --slots ${#tasks[@]} --first-rank "${tasks[0]}" --grace 24h "$@"
+  ((SLURM_LOCALID)) || become launch --slots ${#tasks[@]} --first-rank "${tasks[0]}" --grace 30s,24h "$@"
 }
 
 task() { become task --grace 24h "$@"; }
@@ -54,6 +54,7 @@ drain() { # after a task; Slurm then kills what it has left
 daemon() {
   has_disk || exit 2
   if [[ ${adding-} ]] && is_keeper; then retire_in_time & end_with_first_job & fi
+  if [[ ! ${adding-} ]] && is_keeper; then mind_time_limit & fi
   while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do :; done &
   for _ in {1..5}; do # again, if a signal killed it
     psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
@@ -69,9 +70,34 @@ daemon() {
   fi
   kill -KILL $! 2>/dev/null || true
   save || true
-  trap - TERM
+  trap 'trap "" TERM; requeue_at_time_limit; exit 143' TERM
   while watch; do sleep 10; done # the script may be lost, and then nothing else would end this job
+  requeue_at_time_limit || true
   clean_up # Slurm's SIGKILL may be due, and it spares no epilog that has begun before
+}
+
+mind_time_limit() { # Slurm may move it, and kills this script at it, perhaps before the job has a status
+  local nodes ends_at flusher='' pause
+  trap : TERM # which then ends a sleep
+  while [[ -e /proc/$$ ]] && look; do
+    pause=10
+    if [[ $ends_at ]] && ((ends_at - EPOCHSECONDS < 600)); then
+      ((ends_at - EPOCHSECONDS > 10)) || pause=2
+      # pset itself flushes before the end that it was told of.
+      if [[ $ends_at != "$(cat "$first/ends-at")" && ! ($flusher && -e /proc/$flusher) ]]; then
+        flush &
+        flusher=$!
+      fi
+    fi
+    sleep "$pause" || true
+  done
+  trap '' TERM
+  while [[ -e /proc/$$ ]] && is_ending_for TimeLimit && ! requeue_at_time_limit; do sleep 1; done
+}
+
+requeue_at_time_limit() { # the steps, and a flush that is under way, keep the rest of KillWait
+  [[ ! ${adding-} ]] && may_requeue && is_ending_for TimeLimit &&
+    pset status --is asking-for-requeue 2>/dev/null && requeue
 }
 
 watch() { # stands in for a script that has lost its node or its daemon; fails once the job is over here
@@ -83,8 +109,8 @@ watch() { # stands in for a script that has lost its node or its daemon; fails o
   elif [[ -e $shared/first-daemon-gone && ! ${adding-} ]]; then
     follow # the script hears of an end, but can't see a stall
     [[ $end ]] || { ! is_failing_unended && ((status != 75)); } ||
-      pset end --status "$status" --reason 'it has stalled' &>/dev/null ||
-      (end_in "$PSET_DIR" || end_in "$shared") || give_back
+      end_once --status "$status" --reason 'it has stalled' ||
+      (end_in "$PSET_DIR" || end_in "$shared") || { flush; give_back; }
   fi
 }
 
@@ -104,6 +130,7 @@ stand_in() {
   if [[ $end ]] || was_ended; then
     while is_in_grace; do sleep 1; done # results may be on their way
   fi
+  [[ $end ]] || flush
   give_back
 }
 
@@ -122,6 +149,7 @@ follow() { # until the end or a stall, and retires the nodes that Slurm takes aw
 }
 
 give_back() { # the nodes. Only a script can give Slurm a status, so a success is requeued for that
+  touch "$shared/judged" || true
   if goes_again || [[ -e $shared/succeeded ]]; then requeue && return; fi
   ! look || scancel "$job" || true
 }
@@ -162,28 +190,42 @@ answer_shutdown() { # SIGKILL may be near, so it waits for no saved log: the nex
 
 is_writing_results() { timeout --foreground -s KILL 0.5 pset status --is ending 2>/dev/null; }
 
-ended_in_spite_of_shutdown() { # that earlier run; sets `end` and `status`
+ended_unseen() { # that earlier run, whose script was cut short; sets `end` and `status`
   local shared=$1 PSET_DIR=$1 PSET_JOB
   read -r PSET_JOB <"$shared/name" && export PSET_JOB || return
-  if end_in "$shared"; then # an end by exits is the shutdown's own work
-    ((status != 75)) && ! pset status --dir "$shared" --is ended-by-exits
+  if end_in "$shared" && ! pset status --dir "$shared" --is ended-by-exits; then
+    ((status != 75))
+  elif any_log_shows finished; then # other exits may be the work of a shutdown
+    end="the job has ended with status 0: every process has exited" status=0
+  elif [[ ! $end ]]; then
+    end="the job was ended, and was cut short before it had its status" status=1
+    was_ended && ! any_log_shows asking-for-requeue
   else
-    end="the job was ended, and was shut down before it had its status" status=1
-    was_ended
+    return 1
   fi
 }
 
 requeue() { # Slurm would revive even a job that is being cancelled
   look || is_ending_for TimeLimit || was_set_down || return
+  touch "$shared/judged" || true
   scontrol requeue "$job"
 }
 
-look() { # sets `nodes` to those that Slurm has left to this job, if it answers; fails once the job is over
+flush() { pset flush &>/dev/null || true; } # a requeue kills the launchers, with their checkpoints
+
+end_once() { # a second pset end would be an order not to wait for the last flush
+  pset status --is ending 2>/dev/null || ! mkdir "$shared/ending" 2>/dev/null || pset end "$@" &>/dev/null ||
+    ! rmdir "$shared/ending"
+}
+
+look() { # sets `nodes` and `ends_at` as Slurm has them now, if it answers; fails once the job is over
   local now
-  nodes=
-  now=$(squeue --noheader --jobs "$job" --Format 'State: ,RestartCnt: ,NodeList: ') || return 0
+  nodes='' ends_at=
+  now=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs "$job" --Format 'State: ,RestartCnt: ,NodeList: ,EndTime: ') ||
+    return 0
   [[ $now =~ ^(RUNNING|SUSPENDED|STOPPED|SIGNALING|RESIZING)\ $restarts\  ]] || return 1
   nodes=$(scontrol show hostnames "$(awk '{ print $3 }' <<<"$now" | paste -sd ,)") || true
+  ends_at=$(awk 'NR == 1 && $4 ~ /^[0-9]+$/ { print $4 }' <<<"$now")
 }
 
 was_set_down() { # the first node, alive. Slurm then kills the script, for a reason that 23.02 renamed
@@ -285,10 +327,10 @@ end_in() { # whether the job has ended; sets `end` to the line that says so, and
   [[ $end ]]
 }
 
-was_ended() { # whether any log at hand has an end, even a provisional one
+any_log_shows() { # of those at hand
   local folder
   for folder in "$PSET_DIR" "$shared"/saved.*; do
-    ! pset status --dir "$folder" --is ending,ended 2>/dev/null || return 0
+    ! pset status --dir "$folder" --is "$1" 2>/dev/null || return 0
   done
   return 1
 }
@@ -323,6 +365,7 @@ ignore_signals() { trap '' TERM HUP INT USR1 USR2 XCPU ALRM; } # to stay as long
 has_started() { while read -r node _; do [[ -e $shared/output-$node.log ]] || return; done <"$shared/hosts"; }
 have_exited() { [[ $(squeue --noheader --steps --jobs "$job" --format %j | grep -xE 'daemon|task|launcher' | sort -u) == daemon ]]; }
 end_by_exits() { pset end --by-exits --patience 8760h &>/dev/null; } # a stall is for pset wait to judge
+was_ended() { any_log_shows ending,ended; }
 may_requeue() { ((restarts < ${PSET_REQUEUES:-5})); }
 goes_again() { ((status == 75)) && may_requeue && { [[ ${end-} ]] || ! was_ended; }; }
 is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
@@ -390,11 +433,13 @@ after=()
 for ((earlier = 0; earlier < restarts; earlier++)); do
   folder=pset-$SLURM_JOB_ID.$earlier
   if cat "$folder/succeeded" 2>/dev/null; then exit 0; fi
-  if [[ -e $folder/shut-down ]] && ended_in_spite_of_shutdown "$folder"; then
+  if [[ -e $folder/shut-down || ! -e $folder/judged ]] && ended_unseen "$folder"; then
     echo "$end"
-    ((status == 0)) || rm "$folder/shut-down" || true # its user may requeue a job that has failed
+    # Its user may requeue a job that has failed.
+    ((status == 0)) || { touch "$folder/judged" && rm -f "$folder/shut-down"; } || true
     exit "$status"
   fi
+  touch "$folder/judged" 2>/dev/null || true
   [[ ! -e $folder/jobs ]] || cancel_added_jobs "$folder/jobs"
   [[ ! -e $folder/log ]] || after+=(--after "$folder") # its finished worlds don't run again
 done
@@ -461,6 +506,7 @@ flush_output() {
 }
 
 finish() {
+  touch "$shared/judged" || true
   flush_output
   [[ ! -e $shared/shut-down ]] || wait $answer || true # the status may be the shutdown's work
   if [[ ! ${adding-} ]] && goes_again; then requeue || true; fi
@@ -469,7 +515,8 @@ finish() {
 
 # One bad node fails the start of a whole step, in spite of --no-kill. Only bad input would recur.
 if [[ ! -d $1 ]]; then
-  ends_at=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs "$job" --format %e | grep -m 1 -xE '[0-9]+') || true
+  look || true
+  echo "$ends_at" >"$shared/ends-at"
   pset init --layout "$1" "${after[@]}" ${ends_at:+--ends-at "$ends_at"} >"$shared/begun" ||
     status=$(($? == 2 ? 2 : 75)) finish
   cat "$shared/begun"
@@ -481,7 +528,7 @@ if read -r _ PSET_JOB_ID _ <"$first/begun"; then export PSET_JOB_ID; fi
     "${runner[@]}" "${@:2}" || has_started || aborted=yes
   (echo >&"$to_relay") || true
   [[ ! -d $1 ]] || { retire_added &>/dev/null; exit; }
-  [[ ! ${aborted-} ]] || exec pset end --status 75 --reason 'srun could not start every task' &>/dev/null
+  [[ ! ${aborted-} ]] || { end_once --status 75 --reason 'srun could not start every task'; exit; }
   end_by_exits
 } &
 program=$!
@@ -491,5 +538,7 @@ if [[ $end ]]; then
   [[ ${PSET_GRACE-} == 0 ]] || # which timeout takes for no limit
     timeout "${PSET_GRACE:-30}" tail --pid $program -s 0.1 -f /dev/null || true # results may be on their way
   (end_in "$shared" 30s) || echo "no log in $shared shows the end; see $PSET_DIR on $keepers" >&2
+elif [[ ! ${adding-} ]]; then
+  flush
 fi
 finish

@@ -47,7 +47,7 @@ void apply_commit(WorldTable& worlds, Index index, Duration time, const Change& 
   WorldRecord* world = worlds.edit(index, kept->set.name);
   if (world == nullptr) return;
   if (kept->set == world->state.set) world->state.note_progress(time, {});
-  world->state.signs.note_commit();
+  world->state.signs.note_commit(world->checkpoint.value_or(WorldCheckpoint()).time);
   world->checkpoint = {kept->value, time, index};
   if (change.kept) world->on_disk = world->checkpoint;
 }
@@ -152,6 +152,10 @@ Result<> Directory::apply_worlds(Index index, Duration time, const Change& chang
   if (const auto& drain = change.drain; drain && !drain->crashes.empty())
     with_world(drain->crashes_of,
                [&](WorldRecord& world) { world.state.hand_over(drain->crashes); });
+  // The commit for which a planned move has waited is the whole answer to that move's signal.
+  if (const auto& drain = change.drain; drain && drain->after)
+    with_world(drain->after->world.name,
+               [](WorldRecord& world) { world.state.signs.unanswered.asked.clear(); });
   if (const auto& swapped = change.swapped) {
     with_world(swapped->world, [&](WorldRecord& world) {
       world.state.hand_over(swapped->crashes);

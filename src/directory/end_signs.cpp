@@ -53,8 +53,8 @@ void EndSigns::apply_late(Duration time, const EndSign& sign) {
   add(inherited, time, sign.signal);
 }
 
-void EndSigns::note_commit() {
-  unanswered = {};
+void EndSigns::note_commit(Duration before) {
+  if (before > unanswered.time) unanswered = {};
   is_seal_awaited = is_seal_given_up = false;
 }
 

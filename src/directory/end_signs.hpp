@@ -17,11 +17,13 @@ struct LoggedWarnings {
 
 // Times are those of entries.
 struct EndSigns {
-  // A program may answer a warning without a commit, so a warning does not stand for ever.
+  // A program may use these signals for other things, and never commit.
   static constexpr Duration kLifeOfAWarning = std::chrono::hours(1);
 
-  LoggedWarnings unanswered;  // since the world's last commit
-  LoggedWarnings inherited;   // from earlier attempts, so this attempt's ranks are owed them
+  // A warning stands until the second commit after it. The first may have been under way already,
+  // or be the one with which the ranks mean to exit.
+  LoggedWarnings unanswered;
+  LoggedWarnings inherited;  // from earlier attempts, so this attempt's ranks are owed them
   bool was_warned = false;
   bool asks_for_requeue = false;
   bool follows_requeue = false;  // the attempt before this one asked for a requeue
@@ -34,7 +36,8 @@ struct EndSigns {
   void apply(Duration time, const EndSign& sign);
   // Takes a sign of an earlier attempt, which was on its way when this attempt began.
   void apply_late(Duration time, const EndSign& sign);
-  void note_commit();
+  // `before` is the time of the world's commit before this one.
+  void note_commit(Duration before);
   // What the next attempt begins with, at that time.
   [[nodiscard]] EndSigns passed_on(Duration time) const;
   PSET_FIELDS(unanswered, inherited, was_warned, asks_for_requeue, follows_requeue, is_seal_awaited,

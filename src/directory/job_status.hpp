@@ -45,7 +45,7 @@ struct StatusChange {
   std::optional<EndCaller> caller;  // of an end that lacks results, unless exits with 0 follow
   Runs finished;                    // as in Supervision
   Bitmap staked;                    // nodes without a stake, on which a spare gets a rank
-  std::optional<End> deferred;      // see End::when_deserted
+  std::optional<End> deferred;      // only in log format 8: a launcher's wish for a requeue
   std::vector<std::string> lost_outputs;  // as in Supervision
   PSET_FIELDS(stake, loss, exits, provisional, conclusion, caller, finished, staked, deferred,
               lost_outputs)
@@ -80,8 +80,6 @@ class JobStatus {
   // Only of an end that was provisional: see Directory::concluded().
   [[nodiscard]] const std::optional<End>& conclusion() const { return conclusion_; }
   [[nodiscard]] const std::optional<EndCaller>& caller() const { return caller_; }
-  // The first End::when_deserted that was asked for.
-  [[nodiscard]] const std::optional<End>& deferred() const { return deferred_; }
 
  private:
   Bitmap awaited_;

@@ -79,6 +79,16 @@ std::string contents_of(const std::string& path) { return read_whole(path).value
 
 bool is_gone(pid_t pid) { return getsid(pid) < 0 && errno == ESRCH; }
 
+uint64_t bytes_written_by(pid_t pid) {
+  std::istringstream counts(contents_of(fmt::format("/proc/{}/io", pid)));
+  uint64_t sum = 0;
+  std::string name;
+  for (uint64_t count = 0; counts >> name >> count;) {
+    if (name == "wchar:" || name == "write_bytes:") sum += count;
+  }
+  return sum;
+}
+
 Processes threads_of(pid_t pid) { return numbers_in(fmt::format("/proc/{}/task", pid)); }
 
 ProcessState state_of(pid_t pid) {

@@ -48,6 +48,8 @@ enum class Threads : uint8_t { kAll, kFirst };
 // Its parent has reaped it. This look needs no file, and can't fail.
 [[nodiscard]] bool is_gone(pid_t pid);
 [[nodiscard]] ProcessState state_of(pid_t pid);
+// To files and pipes, also through mappings; 0 if that can't be read.
+[[nodiscard]] uint64_t bytes_written_by(pid_t pid);
 [[nodiscard]] Processes threads_of(pid_t pid);
 [[nodiscard]] Processes children_of(pid_t pid, Threads threads = Threads::kAll);
 // The process, and then all its descendants.

@@ -58,13 +58,37 @@ bool is_overtaken(const Request& request, const Supervision& word, const Directo
          request.seen < status.last_enlistment() && has_members_on(directory, request.node);
 }
 
+End end_for_requeue() {
+  return {.status = EX_TEMPFAIL,
+          .reason = "a rank exited with 75 when all launchers were signalled",
+          .when_deserted = true};
+}
+
+bool has_attempt_asked_for_requeue(const Directory& directory) {
+  return std::ranges::any_of(directory.worlds(), [](const auto& named) {
+    return named.second.state.signs.asks_for_requeue;
+  });
+}
+
 }  // namespace
+
+// A failure takes the place of a provisional 0, unless the job waits only for its last flush.
+bool changes_pending_end(const End& end, const Directory& directory) {
+  if (end.status == 0 || end.by_program || end.only_at) return false;
+  const JobStatus& status = directory.job_status();
+  return end.cuts_short ||
+         (directory.ended().value_or(End()).status == 0 && status.awaited() != status.flushing());
+}
 
 Result<Change> plan_end(End end, const EndCaller& caller, const Directory& directory) {
   if (end.only_at && end.only_at != directory.view().epoch())
     return fail(PSET_CONFLICT, "the job's sets have changed since its exits were judged");
-  if (end.when_deserted && directory.live_count() != 0)
-    return Change{.status = {{.deferred = end}}};
+  // Exits show only that the launchers have gone, and not what their ranks have asked for.
+  if (end.only_at && end.status != 0 && has_attempt_asked_for_requeue(directory))
+    end = end_for_requeue();
+  if (end.only_at && end.status != 0) end = request_for_requeue(directory).value_or(end);
+  if (directory.ended() && !end.cuts_short && flushes(directory))
+    return Change{.status = {{.loss = end}}};
   const JobStatus& status = directory.job_status();
   std::optional<End> loss = failure_of_a_world(directory);
   // The callers of pset_end go on to write their results, so their end stays provisional.
@@ -119,10 +143,15 @@ StatusChange plan_supervision(const Request& request, const Supervision& word,
   return change;
 }
 
-std::optional<Change> plan_deferred_end(const Directory& directory) {
-  const std::optional<End>& end = directory.job_status().deferred();
-  if (!end || directory.ended() || directory.live_count() != 0) return std::nullopt;
-  Result<Change> change = plan_end(*end, {}, directory);
+std::optional<Change> plan_requeue(const Directory& directory) {
+  // Spares that could serve a job's only world would be members by now. Among many worlds they may
+  // still be pooled.
+  const size_t idle = directory.declares_worlds() ? 0 : directory.spare_count();
+  if (directory.ended() || directory.live_count() != idle ||
+      !has_attempt_asked_for_requeue(directory)) {
+    return std::nullopt;
+  }
+  Result<Change> change = plan_end(end_for_requeue(), {}, directory);
   return change ? std::optional(*std::move(change)) : std::nullopt;
 }
 

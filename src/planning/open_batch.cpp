@@ -81,7 +81,7 @@ void OpenBatch::settle() {
                                 steady_time(verdict.next_chance));
     may_pool = directory_.declares_worlds();
   }
-  if (std::optional<Change> end = plan_deferred_end(directory_)) writer_.add(*std::move(end));
+  if (std::optional<Change> end = plan_requeue(directory_)) writer_.add(*std::move(end));
   if (directory_.ended()) state_.review_at = kNever;
   writer_.close();
   if (directory_.ended()) return;

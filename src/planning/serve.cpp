@@ -88,7 +88,7 @@ class Server {
   [[nodiscard]] bool bears_on_pending_status(const Request& request) const {
     const auto* end = std::get_if<End>(&request.action);
     return directory_.job_status().is_pending() &&
-           (end ? end->status != 0 && !end->by_program && !end->only_at && !end->when_deserted
+           (end ? changes_pending_end(*end, directory_)
                 : std::holds_alternative<Supervision>(request.action) ||
                       std::holds_alternative<MemoryCheckpoint>(request.action) ||
                       std::holds_alternative<FlushNote>(request.action) ||
@@ -304,7 +304,19 @@ class Server {
     return fail(PSET_CONFLICT, "the world has made progress since, or is held");
   }
 
+  // A sign outlasts its attempt, so it is taken even if that is over.
+  Result<> note_sign(const Request& request, const SetName& world, const EndSign& sign) {
+    const WorldRecord& record = record_of(world);
+    if (request.node.value >= kMaxNodes || record.end || record.state.set.name != world.name)
+      return fail(PSET_SUPERSEDED, "the world of {} is not running", to_string(world));
+    if (world != record.state.set || record.state.signs.is_news(moment_.wall_time, sign))
+      batch_.writer().add({.note = WorldNote{world, sign, request.node}});
+    return {};
+  }
+
   Result<> carry_out(const Request& request, WorldNote note) {
+    if (const auto* sign = std::get_if<EndSign>(&note.what))
+      return note_sign(request, note.world, *sign);
     const auto completed = [&] { return complete(note, request.node); };
     return check_world(request, note.world).and_then(completed).map([&] {
       batch_.writer().add({.note = WorldNote{note.world, note.what, request.node}});

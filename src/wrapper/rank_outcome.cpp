@@ -1,7 +1,11 @@
 #include "wrapper/rank_outcome.hpp"
 
+#include <sysexits.h>
+
 #include <csignal>
 #include <span>
+
+#include "local/rank_report.hpp"
 
 namespace pset::launch {
 namespace {
@@ -97,6 +101,19 @@ Verdict wrappers_failure(const RankHistory& rank, const Death& first) {
   return own;
 }
 
+bool is_death_by_warning(const Verdict& verdict) {
+  return verdict.kind == Kind::kSignalled && is_warning(verdict.status - status_for(0));
+}
+
+// A program may answer a warning with any status, which its wrapper turns into a wish for a
+// requeue.
+Verdict heed_wrappers_75(Verdict programs, const RankHistory& rank, const VerdictRules& rules) {
+  const int wrappers = rank.first_end.value_or(Death()).exit.value_or(Exit()).status;
+  if (!rules.was_warned || wrappers != EX_TEMPFAIL || !Ending{programs.kind}.is_failure())
+    return programs;
+  return {Kind::kExited, EX_TEMPFAIL, programs.time};
+}
+
 // Nothing runs any more, and no program is known to have failed.
 Verdict weigh_evidence(const RankHistory& rank, const VerdictRules& rules, const Death& first) {
   // Scripts try tools that are missing, so a later MPI_Init clears a suspect.
@@ -130,12 +147,17 @@ std::optional<Verdict> judge(const RankHistory& rank, const VerdictRules& rules)
     if (rank.mpi.starts() <= std::ranges::count_if(without.processes, is_of_the_world))
       return judge(without, rules);
   }
-  if (const auto failure = first_failure(rank, rules)) return failure;
-  if (const auto failure = end_inside_mpi(rank, rules)) return failure;
+  if (const auto failure = first_failure(rank, rules))
+    return heed_wrappers_75(*failure, rank, rules);
+  if (const auto failure = end_inside_mpi(rank, rules))
+    return heed_wrappers_75(*failure, rank, rules);
   const std::optional<Death>& first = rank.first_end;
   const bool runs = std::ranges::any_of(rank.processes, &ProcessRecord::is_awaited);
   const bool is_cut_short =
       rank.is_cut_short || std::ranges::any_of(rank.processes, &ProcessRecord::is_cut_short);
+  // A scheduler may warn every process, and the program needs the time to answer.
+  if (first && runs && !is_cut_short && is_death_by_warning(wrappers_failure(rank, *first)))
+    return std::nullopt;
   if (first && first->exit && first->exit->killed) return verdict_for(*first);
   if (first && !runs && !is_cut_short) return weigh_evidence(rank, rules, *first);
   if (first && first->has_failed()) return wrappers_failure(rank, *first);

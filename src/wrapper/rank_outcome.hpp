@@ -74,6 +74,7 @@ struct VerdictRules {
   bool is_alone = false;  // in its world, so its MPI need not call the launcher
   // Of the processes behind a wrapper, only one that called MPI_Init and was seen to fail counts.
   bool trusts_wrapper = false;
+  bool was_warned = false;  // some rank of the node has been owed a warning
 };
 
 struct Verdict {

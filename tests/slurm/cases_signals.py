@@ -141,6 +141,19 @@ def test_the_time_limits_second_sigterm_costs_no_requeue(default_kill_wait, subm
     assert job.restarts() == 1 and job.exit_status() == 0
 
 
+@pytest.mark.parametrize("mode", [[], ["--mpi"]], ids=["tasks", "mpi"])
+def test_a_requeue_at_the_time_limit_neither_waits_for_a_slow_rank_nor_cuts_it_short(
+        default_kill_wait, submit, mode):
+    program = """[ "$SLURM_RESTART_COUNT" ] && exec pset end
+                 trap '[ $SLURM_PROCID != 0 ] || exit 75
+                       trap "" TERM; sleep 20; touch saved; sleep 600' TERM
+                 echo ready; while :; do sleep 0.1; done"""
+    job = submit("-N 3 --time 1", "job.sbatch", *mode, "three.toml", "sh", "-c", program, tasks=1)
+    eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 180)
+    assert job.restarts() == 1 and job.exit_status() == 0
+    assert (job.folder / "saved").exists()
+
+
 def test_a_time_limit_by_itself_requeues_nothing(submit):
     job = submit("-N 3 --time 1", "job.sbatch", "three.toml", *WORKER, tasks=1)
     eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 180)

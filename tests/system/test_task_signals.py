@@ -1,6 +1,7 @@
 """How often a signal to a task's supervisor reaches its program."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -76,3 +77,14 @@ print(signal.sigwait([signal.SIGUSR1]).name, flush=True)"""], stdout=subprocess.
     assert task.stdout.readline() == "ready\n"
     task.send_signal(signal.SIGUSR1)
     assert task.communicate(timeout=PATIENCE_S)[0] == "SIGUSR1\n"
+
+
+@pytest.mark.parametrize("word, blocked", [("end", 1 << signal.SIGTERM - 1), ("status", 0)])
+def test_a_second_sigterm_cannot_kill_a_handlers_pset_end_while_it_loads(cluster, word, blocked):
+    """`cat` stands in for the command, and shows the mask with which it was started."""
+    (cluster.folder / "pset").symlink_to(shutil.which("cat"))
+    (cluster.folder / word).symlink_to("/proc/self/status")
+    script = f"cd {cluster.folder} && exec ./pset {word}"
+    task = cluster.start_rank(0, 0, [BIN / "pset", "task", "--", "sh", "-c", script],
+                              stdout=subprocess.PIPE)
+    assert f"SigBlk:\t{blocked:016x}" in task.communicate(timeout=PATIENCE_S)[0]

@@ -190,14 +190,15 @@ int end(const Context& context, const EndOptions& options) {
   if (!options.world.empty()) return end_world(context, daemon, options);
   admin::Status status = daemon.status;
   End request = options.end;
+  // Every rank may run this command, and none of them means to give up the last flush.
+  request.cuts_short = status.ending && !is_part_of_a_rank(status.job);
   while (true) {
     if (options.by_exits) request = await_end_by_exits(context.dir, options.patience, status);
     if (request.status == 0 && (status.ending || (status.ended && !daemon.status.ended))) break;
     Result<admin::Status> after = call_patiently(daemon.dir, admin::Submit{request});
     if (!after && after.error().status == PSET_CONFLICT && request.only_at) continue;
     // Every rank may run this command, and a failure of one that comes second would be the job's.
-    if (!after && after.error().status == PSET_ENDED && !status.ended &&
-        (request.status == 0 || request.only_at)) {
+    if (!after && after.error().status == PSET_ENDED && !status.ended) {
       after = admin::call(daemon.dir, admin::GetStatus{}).value_or(status);
     }
     status = must(std::move(after));

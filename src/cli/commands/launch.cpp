@@ -33,6 +33,7 @@ struct LaunchOptions {
   LaunchFlags flags;
   std::optional<uint32_t> first_rank;
   Duration grace = launch::Policy().grace;
+  Duration long_grace{};
   Duration stall = launch::Policy().stall;
   Duration patience = launch::Plan().patience;
   bool supervised = false;
@@ -122,6 +123,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   plan.dir = std::filesystem::absolute(context.dir);  // ranks may run in another folder
   plan.node_name = status.host.name;
   plan.job = status.job;
+  plan.ends_at = status.settings.ends_at;
   plan.exported = std::move(exported);
   plan.long_pmi_lines = launch::read_long_pmi_lines(plan.programs);
   if (is_loopback(ip_of(status.host.address))) plan.shared_cores = core_count();
@@ -130,6 +132,7 @@ int launch(const Context& context, const LaunchOptions& options) {
   const std::filesystem::path libpmi = program_beside_us("../lib/pset/pmi/libpmi.so.0");
   if (exists(libpmi)) plan.libpmi = libpmi.lexically_normal();
   plan.policy.grace = options.grace;
+  plan.policy.long_grace = options.long_grace;
   plan.policy.stall = options.stall;
   plan.policy.ride_through = status.settings.node_timeout / 2;
   plan.policy.tells_end = !options.supervised;
@@ -147,6 +150,19 @@ int launch(const Context& context, const LaunchOptions& options) {
                                                              layout, options.patience);
   plan.contacts_in_order = [&] { return contacts_in(context.dir); };
   return must(launch::run_launcher(plan));
+}
+
+void read_graces(LaunchOptions& options, const std::string& text) {
+  const auto read = [](std::string_view part) {
+    const Result<Duration> parsed = parse_duration(part);
+    if (!parsed) throw CLI::ValidationError("--grace", parsed.error().message);
+    return *parsed;
+  };
+  const size_t comma = text.find(',');
+  options.grace = read(text.substr(0, comma));
+  options.long_grace = comma == std::string::npos ? options.grace : read(text.substr(comma + 1));
+  if (options.long_grace < options.grace)
+    throw CLI::ValidationError("--grace", "its second time must not be shorter than its first");
 }
 
 struct CheckpointOptions {
@@ -275,7 +291,12 @@ void add_launch(Commands& commands) {
   app.add_option("--first-rank", options.first_rank,
                  "The first slot's rank in the layout [after all earlier nodes' slots]")
       ->check(CLI::Range(0U, kMaxProcesses));
-  add_duration(app, "--grace", options.grace, "How long ranks that are asked to exit may take")
+  app.add_option_function<std::string>(
+         "--grace", std::bind_front(read_graces, std::ref(options)),
+         "How long ranks that are asked to exit may take, and how long if their launcher was "
+         "signalled")
+      ->type_name("TIME[,TIME]")
+      ->default_str(format_duration(options.grace))
       ->take_last();  // the Slurm script gives one before the user's
   add_duration(app, "--patience", options.patience, "Give up when no daemon answers for this long");
   add_duration(app, "--stall", options.stall,

@@ -235,8 +235,9 @@ class Supervisor {
       if (exits.status == 0) return exits.end(kOnlySparesAreLeft);
       const bool others_write = are_gone && why == kNoWorker && exits.is_early;
       if (!others_write)
-        return End{exits.status,
-                   fmt::format("for {}, {}", format_duration(options_.patience), why)};
+        return End{.status = exits.status,
+                   .reason = fmt::format("for {}, {}", format_duration(options_.patience), why),
+                   .cuts_short = ending_};
       note_obstacle("");
     }
     if (ending_ || are_gone) return std::nullopt;

@@ -1,10 +1,15 @@
 #include "cli/commands/status_questions.hpp"
 
+#include <sysexits.h>
+
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "cli/daemons.hpp"
 #include "cli/history/job_log.hpp"
+#include "cli/history/replay.hpp"
+#include "cli/run/places.hpp"
 #include "cli/run/run_status.hpp"
 #include "cli/which_run.hpp"
 
@@ -39,12 +44,37 @@ bool is_ending(const fs::path& dir) {
   return !log.end() && log.may_have_an_end();
 }
 
+bool has_asked_for_requeue(const WorldRecord& world) {
+  if (world.end) return world.end->status == EX_TEMPFAIL;
+  return world.state.signs.asks_for_requeue;
+}
+
+// For a job whose time is up, and which may be killed before it has its status.
+bool asks_for_requeue(const fs::path& dir) {
+  if (const Result<Daemon> daemon = find_daemon(dir, {.worlds = true})) {
+    const admin::Status& status = daemon->status;
+    if (const auto& end = status.ended ? status.ended : status.ending)
+      return end->status == EX_TEMPFAIL;
+    if (status.declares_worlds) return std::ranges::any_of(status.worlds, has_asked_for_requeue);
+    if (!status.world.set.name.empty()) return status.world.signs.asks_for_requeue;
+  }
+  Replay replay(JobLog::with_unsure_entries(dir));
+  bool has_task_asked = false;
+  replay.run([&](const Event& event) {
+    if (event.change == nullptr || !event.change->status) return;
+    has_task_asked |= std::ranges::any_of(event.change->status->exits, is_wish_for_requeue);
+  });
+  const Directory& directory = replay.directory();
+  if (directory.ended()) return directory.ended()->status == EX_TEMPFAIL;
+  return has_task_asked ||
+         std::ranges::any_of(directory.worlds() | std::views::values, has_asked_for_requeue);
+}
+
 const std::map<std::string, bool (*)(const fs::path&)>& questions() {
   static const std::map<std::string, bool (*)(const fs::path&)> kQuestions{
-      {"ended", has_ended},
-      {"ended-by-exits", has_ended_by_exits},
-      {"ending", is_ending},
-      {"no-quorum", lacks_quorum}};
+      {"asking-for-requeue", asks_for_requeue}, {"ended", has_ended},
+      {"ended-by-exits", has_ended_by_exits},   {"ending", is_ending},
+      {"finished", have_tasks_finished},        {"no-quorum", lacks_quorum}};
   return kQuestions;
 }
 

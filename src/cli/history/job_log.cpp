@@ -78,6 +78,16 @@ JobLog JobLog::of_earlier_run(const fs::path& dir) {
   return log;
 }
 
+JobLog JobLog::with_unsure_entries(const fs::path& dir) {
+  JobLog log(dir);
+  if (!log.log_ || !log.told_.empty()) return log;
+  for (auto next = log.log_->recall(log.last_); next; next = log.log_->recall(log.last_)) {
+    log.last_ = next->index;
+    log.told_.push_back(*std::move(next));
+  }
+  return log;
+}
+
 void JobLog::note_damage() {
   if (log_ && !log_->damage().empty() && told_.empty())
     lack("showing the log up to its damage: " + log_->damage());

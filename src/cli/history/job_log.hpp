@@ -23,6 +23,9 @@ class JobLog {
   [[nodiscard]] static JobLog from_files(const std::filesystem::path& dir);
   // From the files too, whichever job the caller is of.
   [[nodiscard]] static JobLog of_earlier_run(const std::filesystem::path& dir);
+  // The record of a commit lags, so a killed daemon's log has more than it can vouch for. This
+  // takes those entries too, for a caller that asks only what processes have reported.
+  [[nodiscard]] static JobLog with_unsure_entries(const std::filesystem::path& dir);
 
   // The last entry that is known to be committed.
   [[nodiscard]] Index last() const { return last_; }

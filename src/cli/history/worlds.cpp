@@ -31,6 +31,20 @@ std::optional<WorldEnd> explain(const Set& world, const Ending& cause, const Dir
                   cause.explain(launch::name_rank(cause.rank, places, node.value))};
 }
 
+std::string explain_sign(const EndSign& sign, const std::string& world) {
+  const char* name = launch::name_of_signal(sign.signal);
+  switch (sign.kind) {
+    case EndSign::Kind::kWarned:
+      return fmt::format("{} was warned with SIG{}", world, name ? name : "?");
+    case EndSign::Kind::kRequeueAsked:
+      return fmt::format("a rank of {} answered a signal with 75", world);
+    case EndSign::Kind::kSealGivenUp:
+      return fmt::format("{} gave up its last checkpoint, which some ranks did not seal", world);
+    default:
+      return {};
+  }
+}
+
 }  // namespace
 
 std::string explain_note(const WorldNote& note) {
@@ -54,6 +68,7 @@ std::string explain_note(const WorldNote& note) {
             return fmt::format("node {} has {} {}", note.node.value,
                                has_finished ? "finished its part of" : "no rank left in", world);
           },
+          [&](const EndSign& sign) { return explain_sign(sign, world); },
           [](const auto&) { return std::string(); }},
       note.what);
 }

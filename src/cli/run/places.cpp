@@ -236,12 +236,12 @@ bool Places::can_go_on(const std::vector<StuckMeeting>& stuck, const Bitmap& nod
   });
 }
 
+bool is_wish_for_requeue(const RankExit& exit) {
+  return exit.status == EX_TEMPFAIL && exit.stopped_by != 0;
+}
+
 std::optional<int> Places::first_failure() const {
-  // A task that answers a time limit with 75 asks for a requeue, whatever has become of the others.
-  const auto asks_for_requeue = [](const RankExit& exit) {
-    return exit.status == EX_TEMPFAIL && exit.stopped_by != 0;
-  };
-  if (std::ranges::any_of(exits_, asks_for_requeue)) return EX_TEMPFAIL;
+  if (std::ranges::any_of(exits_, is_wish_for_requeue)) return EX_TEMPFAIL;
   auto first = std::ranges::find_if(exits_, [](const RankExit& exit) { return exit.status != 0; });
   // A crash tells more than an orderly stop.
   if (first == exits_.end())

@@ -8,6 +8,9 @@
 
 namespace pset::cli {
 
+// A task that answers a time limit with 75 asks for a requeue, whatever has become of the others.
+[[nodiscard]] bool is_wish_for_requeue(const RankExit& exit);
+
 class Places {
  public:
   explicit Places(Layout layout) : layout_(std::move(layout)) {}

@@ -100,6 +100,30 @@ ExitVerdict judge_logged_exits(const std::filesystem::path& dir) {
   return judge(replay, daemon.status, {}, {}, {});
 }
 
+bool have_tasks_finished(const std::filesystem::path& dir) {
+  Replay replay(JobLog::with_unsure_entries(dir));
+  Places places({});
+  std::set<uint32_t> exited;
+  std::set<uint32_t> unsignalled;
+  replay.run([&](const Event& event) {
+    places.note(event, replay);
+    if (event.change == nullptr || !event.change->status) return;
+    const StatusChange& status = *event.change->status;
+    for_each_number(status.finished, [&](uint32_t id) { unsignalled.insert(id); });
+    for (const RankExit& exit : status.exits) {
+      if (exit.status == 0)
+        for_each_number(exit.processes, [&](uint32_t id) { exited.insert(id); });
+    }
+  });
+  const Directory& directory = replay.directory();
+  places.close(directory, {}, {});
+  bool is_one_writing = false;
+  directory.job_status().awaited().for_each(
+      [&](NodeId node) { is_one_writing = is_one_writing || may_hold_results(directory, node); });
+  return places.has_exits() && places.status() == 0 && !is_one_writing &&
+         !directory.job_status().loss() && std::ranges::includes(unsignalled, exited);
+}
+
 ExitVerdict judge_exits(const std::filesystem::path& state, const Layout& layout,
                         const std::vector<RankExit>& exits, const std::set<uint32_t>& running) {
   const admin::Status status = find_daemon(state).value_or(Daemon()).status;

@@ -44,6 +44,9 @@ struct ExitVerdict {
 
 // By the exits that `pset task` has logged. It throws if the log can't tell.
 [[nodiscard]] ExitVerdict judge_logged_exits(const std::filesystem::path& dir);
+// Whether the log shows that every rank's task has exited with 0, and that none had had a signal.
+// It needs no daemon.
+[[nodiscard]] bool have_tasks_finished(const std::filesystem::path& dir);
 // By those of `pset run` too, whose other ranks are `running`. If the log can't tell, every exit
 // counts.
 [[nodiscard]] ExitVerdict judge_exits(const std::filesystem::path& state, const Layout& layout,

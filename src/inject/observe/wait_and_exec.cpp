@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <string_view>
@@ -103,6 +104,20 @@ void tell_of_load(launch::Linkage linkage, pid_t child = 0) {
 
 using Examine = launch::Linkage (*)(const char*);
 
+// A handler of SIGTERM may run `pset end`, and Slurm sends that signal twice. No program can block
+// it before its own first line, but a mask outlasts an exec. That command ends by itself.
+sigset_t shield_pset_end(std::string_view file, char* const* words) {
+  sigset_t shielded;
+  sigemptyset(&shielded);
+  if ((file == "pset" || file.ends_with("/pset")) && words != nullptr && words[0] != nullptr &&
+      words[1] != nullptr && std::string_view(words[1]) == "end") {
+    sigaddset(&shielded, SIGTERM);
+  }
+  sigset_t before;
+  sigprocmask(SIG_BLOCK, &shielded, &before);
+  return before;
+}
+
 int exec(decltype(&::execve) next, Examine examine, const char* file, char* const* words,
          char* const* settings) {
   retract_reports();
@@ -110,7 +125,9 @@ int exec(decltype(&::execve) next, Examine examine, const char* file, char* cons
     const launch::Linkage linkage = in_world ? examine(file) : launch::Linkage::kNone;
     if (launch::lacks_manager(linkage, all)) refuse_wrong_world(1);
     tell_of_load(linkage);
+    const sigset_t mask = shield_pset_end(file == nullptr ? "" : file, words);
     const int result = next(file, words, all);
+    sigprocmask(SIG_SETMASK, &mask, nullptr);
     note_failed_exec();
     return result;
   });

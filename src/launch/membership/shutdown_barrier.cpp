@@ -7,8 +7,6 @@
 
 namespace pset::launch {
 
-constexpr std::string_view kSignalled = "S";
-
 void JointExit::begin() {
   fence_.reset();
   world_ = {};
@@ -40,10 +38,7 @@ void JointExit::note_signal(Time now, int signal, const World& world) {
 
 void JointExit::join(Time now, const World& world) {
   if (std::exchange(world_.has_joined, true)) return;
-  if (world.local.size() == world.size()) {
-    world_.do_all_leave = is_signalled_;
-    return;
-  }
+  if (world.local.size() == world.size()) return;
   // In place, the Keeper has ~stamp.
   const uint64_t tag = ~world.stamp ^ (plan_.in_place ? 1 : 0);
   Result<fence::Client> fence = fence::Client::open(plan_.dir, {world.set, tag, true});
@@ -62,19 +57,16 @@ void JointExit::watch(Poller& poller) {
 }
 
 void JointExit::enter_fence() {
-  if (fence_ && !fence_->give(is_signalled_ ? kSignalled : "")) fence_.reset();
+  if (fence_ && !fence_->give("")) fence_.reset();
 }
 
 void JointExit::take_result(Time now) {
   if (!fence_) return;
   const Result<std::optional<fence::Gathered>> taken = fence_->take();
   if (!taken) return fence_.reset();
-  const std::optional<fence::Gathered>& gathered = *taken;
-  if (!gathered) return;
-  world_.do_all_leave = std::ranges::all_of(
-      gathered->parts(), [](const fence::Part& part) { return part.bytes == kSignalled; });
+  if (!*taken) return;
   if (std::exchange(world_.have_all_joined, true)) return fence_.reset();
-  deadline_ = now + plan_.policy.grace;
+  deadline_ = now + plan_.policy.signalled_grace();
   if (world_.are_ranks_gone) enter_fence();
 }
 

@@ -4,7 +4,7 @@
 // checkpoint can be committed. So launchers pass two fences first: one when they are signalled, and
 // one when their ranks are gone. If the first does not hold within the node timeout, the log passes
 // the signal on to the other nodes' ranks, whose launchers stay in the job. Those pass both fences
-// too, so each launcher gives a byte that tells whether it has had a signal of its own.
+// too.
 #pragma once
 
 #include "directory/world_state.hpp"
@@ -25,16 +25,12 @@ class JointExit {
   [[nodiscard]] bool serve(Time now, const World& world, const WorldState& logged);
   // For each signal that asks the launcher to leave. A later SIGINT ends the wait.
   void note_signal(Time now, int signal, const World& world);
-  // A rank of this node, or its program, has exited with 75.
-  void note_75() { world_.has_75 = true; }
   // The world can finish without this node, so a signal here is not passed on.
   void note_dispensable() { world_.may_pass_on = false; }
   void note_ranks_gone();
   void watch(Poller& poller);
 
   [[nodiscard]] bool awaits_others(Time now) const { return fence_ && now < deadline_; }
-  // A rank has exited with 75, and all of the world's launchers have been signalled.
-  [[nodiscard]] bool asks_for_requeue() const { return world_.has_75 && world_.do_all_leave; }
 
  private:
   struct WorldExit {
@@ -42,8 +38,6 @@ class JointExit {
     bool may_pass_on = true;
     bool have_all_joined = false;  // the first fence has held
     bool are_ranks_gone = false;   // on this node
-    bool do_all_leave = false;     // every launcher has had a signal of its own
-    bool has_75 = false;           // a rank here has exited with that status
   };
 
   void join(Time now, const World& world);

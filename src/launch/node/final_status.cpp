@@ -1,10 +1,8 @@
 #include "launch/node/final_status.hpp"
 
 #include <sys/signalfd.h>
-#include <sysexits.h>
 
 #include "base/duration.hpp"
-#include "local/admin.hpp"
 #include "os/framed_socket.hpp"
 #include "os/poll_set.hpp"
 #include "os/signal_witness.hpp"
@@ -65,19 +63,6 @@ void tell_of_success(const World& own, const WorldState& logged) {
   write_all(STDERR_FILENO,
             fmt::format("pset: the job has ended with status 0, after {} restart{}\n", own.restarts,
                         own.restarts == 1 ? "" : "s"));
-}
-
-void ask_for_requeue(const Plan& plan) {
-  const End end{.status = EX_TEMPFAIL,
-                .reason = "a rank exited with 75 when all launchers were signalled",
-                .when_deserted = plan.many_worlds};
-  const Result<admin::Status> ended = admin::call(plan.dir, admin::Submit{end});
-  if (ended || ended.error().status == PSET_ENDED) return;
-  write_all(
-      STDERR_FILENO,
-      fmt::format(
-          "pset: a rank has exited with 75, but the job may not have ended with that status: {}\n",
-          ended.error().message));
 }
 
 }  // namespace pset::launch

@@ -16,8 +16,4 @@ namespace pset::launch {
 // so only if `own`, this launcher's last world, is the job's last and has its rank 0 here.
 void tell_of_success(const World& own, const WorldState& logged);
 
-// Ends the job with 75, by which a batch script knows that it should be run again. A job of many
-// worlds gets that end only once its last launcher has left.
-void ask_for_requeue(const Plan& plan);
-
 }  // namespace pset::launch

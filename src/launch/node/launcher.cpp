@@ -170,6 +170,7 @@ class Launcher {
       if (ended && !quit_) note_end(*ended);
       const auto* signalled = std::get_if<Signalled>(&event);
       if (keeper_ && quit_ && signalled && signalled->signal == SIGINT) keeper_->interrupt();
+      if (keeper_ && signalled && signalled->asks_to_leave()) keeper_->note_danger();
       if (!plan_.many_worlds) continue;
       if (signalled && is_warning(signalled->signal)) runners_.note_warning(signalled->signal);
       for (const Effect& effect : own_machine_.step({current_time()}, std::move(event))) {
@@ -235,8 +236,6 @@ class Launcher {
 
   void leave_job(const Quit& quit) {
     if (quit.orderly) {
-      if (!quit.job_over && std::ranges::any_of(runners_, &WorldRunner::asks_for_requeue))
-        ask_for_requeue(plan_);
       const bool is_heard = pool_.leave();
       for (const auto& runner : runners_) runner->leave_world();
       if (is_heard) pool_.finish_surrenders();

@@ -33,12 +33,21 @@ Result<> WorldRunners::add(const WorldTerms& terms) {
   WorldRunner& added = *runners_.emplace_back(*std::move(runner));
   added.follow_job();
   for (const auto& [warning, view] : warned_at_) {
-    if (view.find(terms.set) || std::ranges::count(plan_.layout_sets, terms.set) > 0)
+    if (last_warnings_.contains(warning)) {
+      added.owe_warning(warning, UINT64_MAX);
+    } else if (view.find(terms.set) || std::ranges::count(plan_.layout_sets, terms.set) > 0) {
       added.owe_warning(warning, view.all_meetings(terms.set) - view.meetings(terms.set));
+    }
   }
   names_.insert(terms.set);
   node_.supervision.follow_world(terms.set);
   return {};
+}
+
+void WorldRunners::note_warning(int warning) {
+  warned_at_[warning] = node_.pool.view();
+  const std::chrono::seconds left(plan_.ends_at - std::time(nullptr));
+  if (left >= Duration() && left <= EndSigns::kLifeOfAWarning) last_warnings_.insert(warning);
 }
 
 void WorldRunners::remove_done() {

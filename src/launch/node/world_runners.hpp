@@ -18,8 +18,9 @@ class WorldRunners {
   // one. Returns whether it has added any.
   [[nodiscard]] Result<bool> add_new_worlds(Time deadline);
   // The node has had a warning. It is also for the worlds that are waiting to run, should they come
-  // here later. It is not for those that `pset start` has yet to start.
-  void note_warning(int warning) { warned_at_[warning] = node_.pool.view(); }
+  // here later. Some programs use these signals for other things, so it is for the worlds that
+  // `pset start` has yet to start only if the allocation is about to end.
+  void note_warning(int warning);
   // Removes those that are done, and reports what their outputs have lost since.
   void remove_done();
 
@@ -42,6 +43,7 @@ class WorldRunners {
   std::vector<std::unique_ptr<WorldRunner>> runners_;
   std::set<std::string> names_;  // of the declared worlds that have one
   std::map<int, View> warned_at_;
+  std::set<int> last_warnings_;  // of those, the ones that came near the allocation's end
   World only_world_;
 };
 

@@ -54,11 +54,14 @@ std::string cause_of(const Met& met, bool same_shape) {
 
 }  // namespace
 
+bool Signalled::asks_to_leave() const { return !is_warning(signal) && signal != SIGTSTP; }
+
 std::vector<Effect> Machine::step(const Clocks& clocks, Event event) {
   const Duration gap = clocks.now - std::exchange(clocks_, clocks).now;
   const bool slept = gap > policy_.longest_nap();
   if (slept && phase_ == Phase::kRunning) stop_ranks();
-  if (!slept) in_phase_ += gap;
+  if (!slept) killed_for_ += gap;
+  if (!slept) grace_.pass(gap);
   if (!slept && has_ranks() && !has_lease() && !job_held_) {
     unleased_for_ += gap;
     stalled_for_ += gap;
@@ -104,6 +107,8 @@ void Machine::on(Met& met) {
     effects_.emplace_back(EndJob{*end});
     return;
   }
+  if (stays_for_finish_) return leave_unfinished();
+  grace_.cancel();
   follows_failed_start_ =
       !met.crashes.empty() && Ending::unpack(met.crashes.back()).lacks_program();
   if (follows_failed_start_) doubt_.reset();  // an old member has found the same
@@ -155,6 +160,9 @@ std::optional<End> Machine::judge(const Met& met) {
   if (least.kind == Kind::kFinished && least.status != 0)
     return End{least.status, fmt::format("the results of {} may be incomplete", met.culprit)};
   if (least.kind == Kind::kFinished) return End{0, "every rank has exited"};
+  // This asks for a requeue, which no retry must get in the way of.
+  if (met.follows_warning && least.is_failure() && least.status == EX_TEMPFAIL)
+    return End{EX_TEMPFAIL, what};
   const bool retried = least.is_failure() && retries_.excuses(least, lifetime, clocks_.now);
   const bool crashed = retries_.counts_as_crash(least);
   if (least.is_failure() && !retried && !crashed) return End{least.exit_status(), what};
@@ -218,12 +226,19 @@ void Machine::on(const LockHeld& lock) {
 
 void Machine::on(FilesRemoved /*removed*/) { lost_files_ = true; }
 
-void Machine::on(CheckpointKept /*kept*/) { kept_ = true; }
+void Machine::on(CheckpointKept /*kept*/) {
+  kept_ = true;
+  grace_.note_commit();
+}
 
 void Machine::on(RanksGone gone) {
   if (!has_ranks()) return;
   if (awaits_signal()) return void(gone_ = gone);
   has_run_ = has_run_ || gone.ran;
+  if (stays_for_finish_ && ending_.kind != Kind::kFinished) {
+    phase_ = Phase::kWaiting;
+    return leave_unfinished();
+  }
   if (exit_status_) return quit();
   if (has_given_up_) return void(phase_ = Phase::kDeciding);
   // A rank of another node may have failed first, in talking to that other program.
@@ -312,7 +327,8 @@ void Machine::on(const JobEnded& ended) {
 }
 
 void Machine::on(const Unfit& unfit) {
-  if (exit_status_) return;
+  // A node of many worlds tells each of them when it begins to leave.
+  if (exit_status_ || (stays_for_finish_ && unfit.why.empty())) return;
   if (policy_.is_one_of_many && unfit.scope == Unfit::Scope::kWorld) return give_up(unfit);
   if (!unfit.why.empty()) effects_.emplace_back(Say{"this node leaves the job: " + unfit.why});
   leave(unfit.status, SIGKILL);
@@ -330,20 +346,27 @@ void Machine::on(Signalled signalled) {
     effects_.emplace_back(SignalRanks{signalled.signal});
   } else if (signalled.signal == SIGTSTP) {
     if (phase_ == Phase::kRunning) stop_ranks();
+  } else if (stays_for_finish_ && signalled.signal == SIGTERM && !has_ranks()) {
+    return;  // they have finished, and the meeting is about to say so
+  } else if (signalled.is_ignored && !exit_status_ && !winding_down_ && phase_ != Phase::kKilling) {
+    if (!std::exchange(stays_for_finish_, true)) grace_.begin(Grace::Asker::kSignal);
   } else if (!exit_status_ || std::exchange(finishing_, false)) {
     asked_ = !job_over_;  // after the end, ranks that are cut short fail the job
-    leave(status_for(signalled.signal), signalled.signal);
+    leave(status_for(signalled.signal), signalled.signal, Grace::Asker::kSignal);
   } else if (signalled.signal == SIGINT && has_ranks()) {
     kill_ranks();
   }
 }
 
 // The leaver's new version, or the end of the grace, kills what is left.
-void Machine::on(WindDown /*down*/) {
+void Machine::on(WindDown down) {
   if (phase_ != Phase::kRunning && phase_ != Phase::kStopped) return;
-  if (exit_status_ || std::exchange(winding_down_, true)) return;
+  if (exit_status_ || winding_down_ || stays_for_finish_) return;
+  grace_.begin(Grace::Asker::kOtherNode);
+  if (down.is_ignored) return;
+  winding_down_ = true;
   note({Kind::kOvertaken});
-  signal_due_ = clocks_.now + policy_.grace;
+  signal_due_ = kNever;
   effects_.emplace_back(SignalRanks{SIGTERM});
 }
 
@@ -375,10 +398,8 @@ void Machine::on(Tick tick) {
     on(Unfit{fmt::format("its ranks have had no lease for {}", format_duration(policy_.stall))});
   if (phase_ == Phase::kDoubting && doubt_ && clocks_.now >= doubt_->until)
     return on(Unfit{doubt_->why});
-  if (exit_status_ && !finishing_ && has_ranks() && phase_ != Phase::kKilling &&
-      in_phase_ >= policy_.grace)
-    return kill_ranks();
-  if (phase_ == Phase::kKilling && in_phase_ >= kTimeToDie) {
+  if (!finishing_ && phase_ < Phase::kOver && grace_.is_over(tick.grace)) end_grace();
+  if (phase_ == Phase::kKilling && killed_for_ >= kTimeToDie) {
     effects_.emplace_back(
         Say{fmt::format("this node leaves the job: its ranks outlived SIGKILL by {}",
                         format_duration(kTimeToDie))});
@@ -455,16 +476,29 @@ void Machine::continue_ranks() {
 void Machine::kill_ranks() {
   signal_due_.reset();
   if (std::exchange(phase_, Phase::kKilling) == Phase::kKilling) return;
-  in_phase_ = {};
+  killed_for_ = {};
   effects_.emplace_back(KillRanks{});
 }
 
+void Machine::end_grace() {
+  if (stays_for_finish_) return leave_unfinished();
+  if (!has_ranks() || phase_ == Phase::kKilling) return;
+  if (!exit_status_) note({Kind::kOvertaken});
+  kill_ranks();
+}
+
+void Machine::leave_unfinished() {
+  asked_ = true;
+  leave(status_for(SIGTERM), SIGKILL);
+}
+
 // The slots stay members meanwhile, so no other world starts while these ranks save their state.
-void Machine::leave(int status, int signal) {
+void Machine::leave(int status, int signal, Grace::Asker asker) {
   exit_status_ = status;
+  stays_for_finish_ = false;
   if (!has_ranks()) return quit();
   if (phase_ == Phase::kKilling || signal == SIGKILL) return kill_ranks();
-  in_phase_ = {};
+  grace_.begin(asker);
   effects_.emplace_back(Linger{});
   if (!winding_down_ || signal != SIGTERM) effects_.emplace_back(SignalRanks{signal});
   // Ranks that we have stopped may be of a world that is over, so they still wait for a majority.

@@ -21,6 +21,7 @@
 #include "launch/policy/bad_node.hpp"
 #include "launch/policy/crash_count.hpp"
 #include "launch/policy/exit_cause.hpp"
+#include "launch/policy/grace.hpp"
 #include "launch/policy/retry_backoff.hpp"
 #include "launch/policy/world.hpp"
 
@@ -36,6 +37,7 @@ struct Met {
   std::vector<int64_t> crashes;   // as counted by a launcher that was swapped out of the last world
   std::vector<std::string> lost;  // the last world's nodes that this one lacks: "node 2 (cn17)"
   bool follows_swap = false;      // a suspect node was swapped out of the last world
+  bool follows_warning = false;   // the last world had a warning
 };
 
 // How far a rank has come with MPI.
@@ -113,10 +115,15 @@ struct Unfit {
 
 struct Signalled {
   int signal = 0;
+  bool is_ignored = false;  // by all of the ranks' processes, as Ranks::ignore_sigterm() tells
+
+  [[nodiscard]] bool asks_to_leave() const;
 };
 
 // Another launcher of the running world is leaving at a signal that has not come here.
-struct WindDown {};
+struct WindDown {
+  bool is_ignored = false;  // as in Signalled
+};
 
 // The node's ranks wait in MPI_Init or MPI_Finalize for ranks that will never come.
 struct PeersGone {};
@@ -129,6 +136,7 @@ struct Tick {
   Lease lease;           // of the last Met's world
   bool held = false;     // the job is under `pset hold`, as far as we know
   bool in_touch = true;  // the daemon's last word
+  GraceFacts grace;
 };
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
@@ -204,7 +212,9 @@ struct Policy {
   bool starts_early = false;
   // Other worlds may share the node, so this one's trouble must not make the node leave.
   bool is_one_of_many = false;
+  Duration long_grace{};  // for a launcher that was itself signalled, if that is more than `grace`
 
+  [[nodiscard]] Duration signalled_grace() const { return std::max(grace, long_grace); }
   // A launcher that has not run for this long may have been replaced.
   [[nodiscard]] Duration longest_nap() const { return kTickInterval + ride_through; }
   // A signal for the whole job reaches all of its processes within this.
@@ -236,7 +246,8 @@ class Machine {
       : policy_(policy),
         crashes_(policy.max_crashes),
         retries_(policy.retries),
-        suspicion_(policy.max_crashes) {}
+        suspicion_(policy.max_crashes),
+        grace_({policy.grace, policy.signalled_grace()}) {}
 
   [[nodiscard]] std::vector<Effect> step(const Clocks& clocks, Event event);
 
@@ -251,6 +262,8 @@ class Machine {
   }
   // They have had no lease for so long that successors, if there are any, should have their locks.
   [[nodiscard]] bool must_free_locks() const;
+  // As Grace::is_overdue().
+  [[nodiscard]] bool is_overdue() const { return grace_.is_overdue(); }
 
  private:
   enum class Phase : uint8_t {
@@ -279,7 +292,7 @@ class Machine {
   void on(const JobEnded& ended);
   void on(const Unfit& unfit);
   void on(Signalled signalled);
-  void on(WindDown);
+  void on(WindDown down);
   void on(PeersGone);
   void on(NotNeeded);
   void on(Tick tick);
@@ -303,7 +316,9 @@ class Machine {
   void kill_ranks();
   void fail_after_end(const Ending& ending);
   void cut_results_short(std::string_view why, int status);
-  void leave(int status, int signal);
+  void end_grace();
+  void leave(int status, int signal, Grace::Asker asker = Grace::Asker::kEnd);
+  void leave_unfinished();
   void quit();
 
   // The program could not start on this node, which had just come in.
@@ -316,6 +331,7 @@ class Machine {
   Crashes crashes_;
   Retries retries_;
   Suspicion suspicion_;
+  Grace grace_;
   Phase phase_ = Phase::kWaiting;
   World world_;
   uint64_t worlds_ = 0;            // that this launcher has started
@@ -348,12 +364,14 @@ class Machine {
   bool has_run_ = false;           // ranks of an earlier world did, here
   bool asked_ = false;             // by a signal, to leave
   bool winding_down_ = false;      // the ranks have had SIGTERM for another node's sake
+  // The launcher has had SIGTERM, which its ranks ignore. So it stays to see if they finish.
+  bool stays_for_finish_ = false;
   bool job_over_ = false;
   bool finishing_ = false;  // the job has succeeded, and ranks may take their time over results
   std::optional<int> exit_status_;  // once the node is leaving
   Clocks clocks_;
   Time started_;
-  Duration in_phase_{};  // of running time, since the ranks were asked to exit, or were killed
+  Duration killed_for_{};  // of running time
   std::vector<Effect> effects_;
 };
 

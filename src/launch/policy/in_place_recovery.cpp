@@ -198,7 +198,7 @@ void InPlaceMachine::take(Event event) {
                  [&](RanksGone gone) { gone_ = gone, lacked_file_ = gone.lacked_file; },
                  [&](const Unfit& unfit) { leaving_ = true, pass_on(unfit); },
                  [&](Signalled signalled) {
-                   leaving_ |= !is_warning(signalled.signal) && signalled.signal != SIGTSTP;
+                   leaving_ |= signalled.asks_to_leave();
                    pass_on(signalled);
                  },
                  pass_on,

@@ -50,6 +50,7 @@ struct Plan {
   std::filesystem::path dir;  // the daemon's
   std::string set;            // whose versions are the worlds; empty for a node of many worlds
   JobId job;
+  int64_t ends_at = 0;  // as in the job's Settings
   std::vector<std::string> layout_sets;
   uint32_t layout_ranks = 0;
   uint32_t root_rank = 0;  // in the layout, of the first world's rank 0

@@ -1,4 +1,5 @@
-// The warnings of `pset signal` that are for this node, as the log brings them.
+// The warnings that the log brings for this node: those of `pset signal`, and all that an earlier
+// attempt has left unanswered.
 #pragma once
 
 #include <array>
@@ -26,6 +27,7 @@ class AskedWarnings {
     uint64_t restarts = 0;
     std::vector<LocalRank> ranks;
     uint64_t taken = 0;
+    std::set<SlotWarning> inherited;  // that have been returned
   };
 
   std::array<Part, 2> parts_;  // of our last two worlds

@@ -12,7 +12,7 @@ void Leavers::adopt(Remnant remnant) {
 
 void Leavers::signal(int signal, Time sent_to_all) {
   if (!is_warning(signal) && signal != SIGSTOP && signal != SIGCONT) {
-    if (asked_by_ != 0 && signal == SIGINT) asked_for_ = plan_.policy.grace;
+    if (asked_by_ != 0 && signal == SIGINT) asked_for_ = plan_.policy.signalled_grace();
     if (asked_by_ != 0) return;
     asked_by_ = signal;
   }
@@ -37,7 +37,7 @@ void Leavers::serve(Time now) {
 bool Leavers::serve(Remnant& remnant, Time now, Duration elapsed) {
   Ranks& ranks = remnant.ranks;
   ranks.run_until(kNever);
-  if (asked_by_ != 0 && asked_for_ >= plan_.policy.grace) ranks.signal(SIGKILL);
+  if (asked_by_ != 0 && asked_for_ >= plan_.policy.signalled_grace()) ranks.signal(SIGKILL);
   for (const Ranks::Ended& ended : ranks.collect(now)) {
     const auto name = remnant.names.find(ended.position);
     const Verdict& verdict = ended.verdict;

@@ -38,7 +38,7 @@ keep::Cast cast_of(const World& world, const Plan& own, const Plan& node) {
 
 keep::Settings settings_of(const Plan& plan) {
   keep::Settings settings = plan.keep.value_or(keep::Settings());
-  if (plan.in_place) settings.leave_limit = plan.policy.grace;
+  if (plan.in_place) settings.leave_limit = plan.policy.signalled_grace();
   return settings;
 }
 
@@ -77,7 +77,7 @@ void NodeKeeper::serve_exit(SupervisorLink& link, bool job_over, bool are_result
   const Time now = current_time();
   if (exit_ == Exit::kDue) {
     exit_ = Exit::kHandingOver;
-    hands_over_until_ = job_over || has_job_ended() ? now : now + plan_.policy.grace;
+    hands_over_until_ = job_over || has_job_ended() ? now : now + plan_.policy.signalled_grace();
   }
   if (exit_ == Exit::kHandingOver) {
     if (!is_interrupted_ && now < hands_over_until_ && service_.holds_last_copy()) return;

@@ -1,4 +1,4 @@
-// Judges waits in MPI_Init and MPI_Finalize by what the log says of the world's other nodes.
+// Judges the ranks' waits in MPI by what the log says of the world's other nodes.
 #pragma once
 
 #include "base/running_timer.hpp"
@@ -18,6 +18,8 @@ class PeerWaits {
   [[nodiscard]] bool serve(Time now);
 
  private:
+  [[nodiscard]] bool have_ranks_fallen_quiet(Time now, Duration elapsed);
+
   const Plan& plan_;
   const World& world_;
   Crew& crew_;
@@ -25,7 +27,10 @@ class PeerWaits {
   RunningTimer timer_{plan_.policy.longest_nap()};
   Duration in_init_for_{};
   Duration deserted_for_{};  // in a fence, after a node has gone from a job that has failed
-  SetName told_of_;          // the last world whose wait in MPI_Init we have told the log
+  Duration quiet_for_{};     // the same, since a rank last wrote anything
+  uint64_t written_ = 0;
+  Time measure_at_;
+  SetName told_of_;  // the last world whose wait in MPI_Init we have told the log
   Errand<Result<>> request_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "keep/folder.hpp"
 #include "launch/environment/linked_libraries.hpp"
 #include "launch/environment/mpi_settings.hpp"
 #include "proctrack/open_files.hpp"
@@ -190,7 +191,7 @@ void Crew::serve(Time now, Time start_until, bool may_be_held) {
   WireUp& wire_up = present_->wire_up;
   for (const Ranks::Ended& ended : ranks.collect(now)) present_->exits.push_back(ended);
   std::erase_if(present_->exits, [&](const Ranks::Ended& ended) {
-    if (awaits_commit(ended, now)) return false;
+    if (awaits_commit(ended)) return false;
     report(ended, now);
     return true;
   });
@@ -231,10 +232,19 @@ void Crew::serve(Time now, Time start_until, bool may_be_held) {
 
 // A rank that seals and then exits with a status, such as 75 for a requeue, would otherwise end its
 // world before the commit. A crash does not wait, since the other ranks may never get to that seal.
-bool Crew::awaits_commit(const Ranks::Ended& ended, Time now) const {
-  return keep_ && !plan_.in_place && ended.verdict.kind == Ending::Kind::kExited &&
-         now < ended.verdict.time + plan_.policy.grace &&
+bool Crew::awaits_commit(const Ranks::Ended& ended) const {
+  return keep_ && !plan_.in_place && ended.verdict.kind == Ending::Kind::kExited && awaits_seals_ &&
          keep_->awaits_commit(present_->world.local[ended.position].rank);
+}
+
+uint64_t Crew::size_of_next_checkpoint() const {
+  if (!keep_ || !present_ || plan_.in_place || !keep_->is_ready()) return 0;
+  uint64_t size = 0;
+  for (const LocalRank& rank : present_->world.local) {
+    const std::filesystem::path home = keep_->variables_for(rank.rank)["PSET_KEEP"];
+    size += keep::list_folder(home / "next").value_or(keep::Listing()).footprint();
+  }
+  return size;
 }
 
 void Crew::report(const Ranks::Ended& ended, Time now) {

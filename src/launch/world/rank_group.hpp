@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <ranges>
 
 #include "base/running_timer.hpp"
 #include "launch/environment/shm_folder.hpp"
@@ -48,10 +49,25 @@ class Crew {
   void spare_detached();
   // As Ranks::doubt(), of the last world unless that has been replaced.
   [[nodiscard]] std::string_view doubt() const { return last_ranks_ ? last_ranks_->doubt() : ""; }
-  // Of the last ranks that are gone: see Ranks::has_program_exited_with().
-  [[nodiscard]] bool has_program_exited_with(int status) const {
-    return last_ranks_ && last_ranks_->has_program_exited_with(status);
+  // Of the present ranks, or else of the last: see Ranks::has_exit_with().
+  [[nodiscard]] bool has_exit_with(int status) const {
+    return present_ ? present_->ranks.has_exit_with(status)
+                    : last_ranks_ && last_ranks_->has_exit_with(status);
   }
+  // As in Ranks.
+  [[nodiscard]] bool ignore_sigterm(Time since) const {
+    return present_ && !plan_.in_place && present_->ranks.ignore_sigterm(since);
+  }
+  [[nodiscard]] uint64_t bytes_written() const {
+    return present_ ? present_->ranks.bytes_written() : 0;
+  }
+  // The warnings that this launcher has had, and still owes to the present ranks or to later ones.
+  [[nodiscard]] auto warnings() const { return std::views::keys(warnings_); }
+  // While this is on, the failure of a rank that has sealed is reported only after the commit.
+  void await_seals(bool awaits) { awaits_seals_ = awaits; }
+  [[nodiscard]] bool holds_back_an_exit() const { return present_ && !present_->exits.empty(); }
+  // It grows as the ranks write the files that they are going to seal.
+  [[nodiscard]] uint64_t size_of_next_checkpoint() const;
   // For how long no further rank has started, though it waited only for this node's own work.
   [[nodiscard]] Duration start_delay() const { return present_ ? present_->delay : Duration(); }
   [[nodiscard]] WireUp::Wait wait_for_peers() const {
@@ -125,7 +141,7 @@ class Crew {
   [[nodiscard]] Result<Input::Pointer> open_shared_input(const World& world) const;
   void take_files(Time now);
   [[nodiscard]] Ranks make_ranks(Kit& kit, const World& world);
-  [[nodiscard]] bool awaits_commit(const Ranks::Ended& ended, Time now) const;
+  [[nodiscard]] bool awaits_commit(const Ranks::Ended& ended) const;
   void report(const Ranks::Ended& ended, Time now);
   void remove_litter();
   void start_next_rank(Time now);
@@ -157,6 +173,7 @@ class Crew {
   Time leased_until_;
   RunningTimer timer_;
   std::string pmix_library_;
+  bool awaits_seals_ = true;
   bool spoke_pmi_ = false;  // some world has, so later ones need no PMIx server
 };
 

@@ -293,6 +293,7 @@ void Ranks::signal(int signal, Time sent_to_all) {
 }
 
 void Ranks::warn(size_t position, int warning) {
+  rules_.was_warned = true;
   ranks_[position].warnings.owe(warning);
   give_warnings(ranks_[position]);
 }
@@ -314,13 +315,15 @@ bool Ranks::has_failed_load() const {
   });
 }
 
-bool Ranks::has_program_exited_with(int status) const {
+bool Ranks::has_exit_with(int status) const {
   const auto has_exited = [&](const ProcessRecord& process) {
     return process.role >= ProcessRecord::Role::kLinked && process.end &&
            process.end->exit.value_or(Exit()).status == status;
   };
   return std::ranges::any_of(ranks_, [&](const Rank& rank) {
-    return std::ranges::any_of(rank.program.history().processes, has_exited);
+    const RankHistory& history = rank.program.history();
+    return history.first_end.value_or(Death()).exit.value_or(Exit()).status == status ||
+           std::ranges::any_of(history.processes, has_exited);
   });
 }
 

@@ -44,8 +44,13 @@ class Ranks {
   [[nodiscard]] bool has_failed_exec() const { return !last_error_.empty(); }
   // The loader has given up on an MPI program, before any of its code had run.
   [[nodiscard]] bool has_failed_load() const;
-  // Some rank's program has exited with that status, whatever became of its wrapper.
-  [[nodiscard]] bool has_program_exited_with(int status) const;
+  // Some rank's program or its wrapper has exited with that status, whatever became of the other.
+  [[nodiscard]] bool has_exit_with(int status) const;
+  // Every rank has called MPI_Init and has ignored SIGTERM since that time, and so do all of their
+  // processes now. A handler may itself ignore the signal, so one look would prove nothing.
+  [[nodiscard]] bool ignore_sigterm(Time since) const;
+  // A count that changes whenever one of their processes writes to a file or a pipe.
+  [[nodiscard]] uint64_t bytes_written() const;
   // Why this node could not start a rank, through no fault of its command.
   [[nodiscard]] std::optional<std::string> take_trouble() { return std::exchange(trouble_, {}); }
   // A warning is owed to each rank, also to those that have yet to start. SIGSTOP, SIGCONT and
@@ -111,6 +116,7 @@ class Ranks {
     std::optional<Duration> silent_for;
     Time look_at;
     Time aborted = kNever;
+    Time ignores_sigterm_since = kNever;
   };
 
   void hear_warden();

@@ -194,7 +194,27 @@ Duration time_while(bool holds, std::optional<Duration>& time, Duration elapsed)
   return time.value_or(Duration());
 }
 
+// A signal that is blocked can be waited for, even if it is ignored.
+bool ignores_sigterm(const ProcessState& state) {
+  return ((state.ignored & ~state.blocked) >> (SIGTERM - 1) & 1) != 0;
+}
+
 }  // namespace
+
+bool Ranks::ignore_sigterm(Time since) const {
+  const auto has_ignored = [&](const Rank& rank) {
+    return rank.program.has_called_init() && rank.ignores_sigterm_since <= since;
+  };
+  if (!std::ranges::all_of(ranks_, has_ignored)) return false;
+  const Processes all = attached(all_below());
+  return all.is_whole && std::ranges::all_of(all, ignores_sigterm, state_of);
+}
+
+uint64_t Ranks::bytes_written() const {
+  uint64_t sum = 0;
+  for (const pid_t pid : all_below()) sum += bytes_written_by(pid);
+  return sum;
+}
 
 std::vector<Ranks::Look> Ranks::look(Time now, Duration elapsed) {
   std::vector<Look> looks;
@@ -216,15 +236,22 @@ Ranks::Look Ranks::look_at(Rank& rank, bool is_silent, Time now, Duration elapse
   bool stopped = false;
   bool dying = false;
   bool is_deaf = false;
+  bool heeds_sigterm = false;
   rank.sessions.clear();
   for (const auto& [pid, state] : states) {
     stopped = stopped || state.stopped;
     dying = dying || state.dying;
+    heeds_sigterm = heeds_sigterm || (!state.dying && !ignores_sigterm(state));
     if (is_silent && has_mpi_linked_in(pid)) {
       rank.program.note_static_mpi();
       is_deaf = is_deaf || !can_call_launcher(pid);
     }
     if (state.session > 0) rank.sessions.insert(state.session);
+  }
+  if (heeds_sigterm) {
+    rank.ignores_sigterm_since = kNever;
+  } else if (!states.empty() && !dying) {
+    rank.ignores_sigterm_since = std::min(rank.ignores_sigterm_since, now);
   }
   if (!is_silent && !stopped && !dying) rank.look_at = now + kRestBetweenLooks;
   return {time_while(stopped, rank.stopped_for, elapsed),

@@ -1,7 +1,5 @@
 #include "launch/world/world_runner.hpp"
 
-#include <sysexits.h>
-
 #include "base/overloaded.hpp"
 #include "directory/job_status.hpp"
 #include "launch/environment/root_port.hpp"
@@ -13,8 +11,6 @@ namespace {
 
 // No bell rings when output has been written.
 constexpr Duration kOutputLookInterval = std::chrono::milliseconds(5);
-
-bool asks_to_leave(int signal) { return !is_warning(signal) && signal != SIGTSTP; }
 
 bool is_failure_of_a_rank(const Event& event) {
   const auto* exited = std::get_if<RankExited>(&event);
@@ -61,6 +57,7 @@ void WorldRunner::gather(Time start_until) {
   const bool may_be_held =
       supervision_.notice().held || supervision_.out_of_touch_for() != Duration();
   crew_.serve(current_time(), start_until, may_be_held);
+  end_watch_.serve(current_time(), machine_.is_overdue());
   leavers_.serve(current_time());
   if (plan_.in_place) follow_rebuilds();
   if (plan_.in_place) let_ranks_go();
@@ -88,7 +85,7 @@ bool WorldRunner::decide(bool held) {
   Lease lease = membership_->lease();
   if (is_last_attempt_) lease.until = kNever;
   gate_.note_lease(current_time(), lease.until, supervision_);
-  events_.emplace_back(Tick{lease, held, supervision_.notice().in_touch});
+  events_.emplace_back(Tick{lease, held, supervision_.notice().in_touch, end_watch_.grace_facts()});
   bool acted = false;
   for (; !events_.empty() && step_ == Step::kRunning; events_.pop_front()) {
     complete(events_.front());
@@ -150,7 +147,8 @@ void WorldRunner::follow_other_nodes(bool is_output_written) {
   supervision_.send();
   membership_->outlive_versions(early_finish_.outlives_versions());
   if (early_finish_.is_dispensable()) joint_exit_.note_dispensable();
-  if (joint_exit_.serve(now, machine_.world(), logged())) events_.emplace_back(WindDown{});
+  if (joint_exit_.serve(now, machine_.world(), logged()))
+    events_.emplace_back(WindDown{is_sigterm_ignored()});
   if (peer_waits_.serve(now)) events_.emplace_back(PeersGone{});
 }
 
@@ -256,6 +254,7 @@ void WorldRunner::follow_rebuilds() {
     rebuilt_ = *std::move(world);
     watch_over(rebuilt_);
     gate_.note_world(rebuilt_.set);
+    end_watch_.begin(current_time(), rebuilt_.set);
     if (const Result<> begun = keeper ? keeper->begin(rebuilt_) : Result<>(); !begun)
       events_.emplace_back(Unfit{begun.error().message});
   }
@@ -292,14 +291,10 @@ void WorldRunner::hold_back_new_ranks(Lease& lease) {
 // Notes what the event means for the runner, and adds what only the runner knows.
 void WorldRunner::complete(Event& event) {
   if (std::holds_alternative<JobEnded>(event)) has_ended_ = true;
-  if (const auto* exited = std::get_if<RankExited>(&event); exited && exited->status == EX_TEMPFAIL)
-    joint_exit_.note_75();
   if (is_failure_of_a_rank(event)) were_ranks_cut_short_ = true;
-  if (const auto* signalled = std::get_if<Signalled>(&event);
-      signalled && !has_ended_ && asks_to_leave(signalled->signal)) {
-    if (plan_.in_place && signalled->signal == SIGTERM) plan_.board->is_leaving = true;
-    joint_exit_.note_signal(current_time(), signalled->signal, last_world());
-  }
+  if (auto* signalled = std::get_if<Signalled>(&event); signalled && !has_ended_)
+    complete(*signalled);
+  if (auto* met = std::get_if<Met>(&event)) met->follows_warning = end_watch_.was_warned();
   const HandedCrashes& handed = logged().handed;
   if (auto* met = std::get_if<Met>(&event); met && met->world.restarts == handed.restarts) {
     met->crashes = handed.crashes;
@@ -311,6 +306,21 @@ void WorldRunner::complete(Event& event) {
     gone->lacked_port = was_port_taken_ || has_root_port_a_listener(machine_.world());
     joint_exit_.note_ranks_gone();
   }
+}
+
+void WorldRunner::complete(Signalled& signalled) {
+  // One that finds no ranks is told when the next ones start.
+  if (is_warning(signalled.signal) && crew_.has_ranks()) end_watch_.note_warning(signalled.signal);
+  if (!signalled.asks_to_leave()) return;
+  if (plan_.in_place && signalled.signal == SIGTERM) plan_.board->is_leaving = true;
+  signalled.is_ignored = signalled.signal == SIGTERM && is_sigterm_ignored();
+  joint_exit_.note_signal(current_time(), signalled.signal, last_world());
+  end_watch_.note_signal(current_time());
+}
+
+// A scheduler may have signalled the ranks a little earlier than their launcher.
+bool WorldRunner::is_sigterm_ignored() const {
+  return crew_.ignore_sigterm(current_time() - kEchoTime);
 }
 
 void WorldRunner::carry_out(const Effect& effect) {
@@ -334,7 +344,7 @@ void WorldRunner::carry_out(const Effect& effect) {
                    membership_->linger();
                  },
                  [&](const EndJob& job) {
-                   due_end_ = {job.end, current_time() + plan_.policy.grace};
+                   due_end_ = {job.end, current_time() + plan_.policy.signalled_grace()};
                  },
                  [&](const Say& say) { output_.say(say.text); },
                  [&](Quit quit) { begin_exit(quit); },
@@ -357,6 +367,9 @@ void WorldRunner::start_ranks(const StartRanks& start) {
   joint_exit_.begin();
   gate_.begin(machine_.world(), start, current_time());
   crew_.start(machine_.world(), membership_->world_file(), start.last_status);
+  if (plan_.in_place) return;
+  end_watch_.begin(current_time(), machine_.world().set);
+  for (const int warning : crew_.warnings()) end_watch_.note_warning(warning);
 }
 
 void WorldRunner::kill_ranks(Time now) {

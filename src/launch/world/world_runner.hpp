@@ -8,6 +8,7 @@
 #include "launch/membership/early_finish.hpp"
 #include "launch/membership/shutdown_barrier.hpp"
 #include "launch/membership/slot_pool.hpp"
+#include "launch/world/end_watch.hpp"
 #include "launch/world/fence_command.hpp"
 #include "launch/world/hang_watch.hpp"
 #include "launch/world/peer_waits.hpp"
@@ -86,7 +87,6 @@ class WorldRunner {
   [[nodiscard]] bool quits_alone() const { return quits_alone_; }
   // The last that was started.
   [[nodiscard]] const World& world() const { return machine_.world(); }
-  [[nodiscard]] bool asks_for_requeue() const { return joint_exit_.asks_for_requeue(); }
   // In kAwaitsNode: tells the job that the ranks are gone for good.
   void leave_world() { membership_->leave(); }
   // Ends kAwaitsNode.
@@ -115,6 +115,8 @@ class WorldRunner {
   void serve_watchdog();
   void hold_back_new_ranks(Lease& lease);
   void complete(Event& event);
+  void complete(Signalled& signalled);
+  [[nodiscard]] bool is_sigterm_ignored() const;
   void carry_out(const Effect& effect);
   void start_ranks(const StartRanks& start);
   void kill_ranks(Time now);
@@ -143,6 +145,7 @@ class WorldRunner {
   std::optional<Watchdog> watchdog_;
   std::optional<SpeedWatch> speed_watch_;  // whenever there is a watchdog
   JointExit joint_exit_{plan_};
+  EndWatch end_watch_{plan_, crew_, supervision_, output_};
   EarlyFinish early_finish_{plan_, machine_.world(), supervision_};
   PeerWaits peer_waits_{plan_, machine_.world(), crew_, supervision_};
   std::unique_ptr<Membership> membership_;

@@ -1,7 +1,5 @@
 // What a runner stays for after its Machine has quit. A seal can be committed only while the node
 // is in the world, and a spare fetches its checkpoint only once the node is out of it.
-#include <sysexits.h>
-
 #include "launch/world/world_runner.hpp"
 
 namespace pset::launch {
@@ -10,7 +8,7 @@ void WorldRunner::begin_exit(Quit quit) {
   if (step_ != Step::kRunning) return;
   quit_ = quit;
   step_ = Step::kSaving;
-  stays_until_ = current_time() + plan_.policy.grace;
+  stays_until_ = current_time() + plan_.policy.signalled_grace();
   // Ranks that have outlived SIGKILL make the node leave, or their slots would be used again.
   if (quits_alone_ && crew_.has_ranks()) {
     quits_alone_ = false;
@@ -24,10 +22,7 @@ void WorldRunner::begin_exit(Quit quit) {
     return;
   }
   if (!crew_.doubt().empty()) supervision_.note_loss({kResultsLost, std::string(crew_.doubt())});
-  if (!quit.orderly) return;
-  joint_exit_.note_ranks_gone();
-  // A wrapper that has died of the signal gave its rank another status.
-  if (crew_.has_program_exited_with(EX_TEMPFAIL)) joint_exit_.note_75();
+  if (quit.orderly) joint_exit_.note_ranks_gone();
 }
 
 bool WorldRunner::serve_exit() {
@@ -37,6 +32,7 @@ bool WorldRunner::serve_exit() {
   }
   if (Keeper* keeper = crew_.keeper(); keeper && step_ < Step::kAwaitsLeavers)
     std::ignore = keeper->serve(current_time());
+  if (step_ == Step::kSaving) end_watch_.serve(current_time(), false);
   leavers_.serve(current_time());
   const Step before = step_;
   while (!must_stay()) take_next_step();
@@ -48,6 +44,10 @@ bool WorldRunner::must_stay() {
   const bool has_time = !is_interrupted_ && current_time() < stays_until_;
   switch (step_) {
     case Step::kSaving:
+      if (!is_interrupted_ && end_watch_.owes_requeue() &&
+          supervision_.out_of_touch_for() < plan_.frozen_limit) {
+        return true;
+      }
       return has_time && quit_.orderly && !quit_.job_over && !supervision_.notice().ended &&
              ((keeper && keeper->unsettled() && logged().current) || may_others_be_saving());
     case Step::kSettling:
@@ -65,11 +65,12 @@ void WorldRunner::go_on() {
   PSET_ASSERT(step_ == Step::kAwaitsNode);
   // The signal that pset run sends at the job's end may have come before our news of that end.
   if (node_.keeper && !quit_.job_over) quit_.job_over = node_.keeper->has_job_ended();
-  stays_until_ = current_time() + plan_.policy.grace;
+  stays_until_ = current_time() + plan_.policy.signalled_grace();
   step_ = Step::kSettling;
 }
 
 void WorldRunner::take_next_step() {
+  if (step_ == Step::kSaving) end_watch_.report_unheard();
   step_ = static_cast<Step>(static_cast<uint8_t>(step_) + 1);
   if (step_ != Step::kAwaitsLeavers) return;
   if (Keeper* keeper = crew_.keeper()) {

@@ -53,3 +53,22 @@ def test_a_job_without_a_seal_gives_nothing_up(start_job):
     job = start_job()
     job.world.finish()
     assert "checkpoint" not in job.world.errors.read_text()
+
+
+def test_a_failed_ranks_seal_waits_for_ranks_that_write_for_longer_than_the_grace(start_job):
+    job = start_job("--grace", "2s")
+    job.commit(10)
+    job.order("""if [ $PSET_WORLD_RANK = 5 ]; then
+          for part in $(seq 40); do echo >$PSET_KEEP/next/part$part; sleep 0.1; done
+        fi
+        save 20; [ $PSET_WORLD_RANK != 0 ] || exit 3""")
+    assert job.world.status() == 3
+    assert "committed checkpoint 20 in memory" in job.cluster.pset("log", "--all").stdout
+
+
+def test_a_failed_ranks_seal_is_given_up_by_the_node_whose_ranks_do_not_join_it(start_job):
+    job = start_job("--grace", "1s")
+    job.commit(10)
+    job.order("[ $PSET_WORLD_RANK = 5 ] || save 20; [ $PSET_WORLD_RANK != 0 ] || exit 3")
+    assert job.world.status() == 3
+    assert "gave up its last checkpoint" in job.cluster.pset("log", "--all").stdout

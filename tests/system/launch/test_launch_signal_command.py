@@ -5,7 +5,7 @@ import re
 import signal
 
 import pytest
-from harness import eventually
+from harness import BIN, eventually
 
 TRAPS = 'for s in 1 2; do trap "echo got $s$PSET_WORLD_RANK" USR$s; done'
 
@@ -36,21 +36,24 @@ def test_a_signal_for_a_member_outside_the_world_is_refused(start_world):
     assert done.returncode != 0 and "no rank in coupled@1" in done.stderr
 
 
-def test_a_signal_waits_through_a_restart_for_each_rank_that_had_no_handler(start_world,
-                                                                            shell_rank):
-    world = start_world(script=f"[ $PSET_RESTARTS$PSET_WORLD_RANK = 05 ] || {TRAPS}" + shell_rank)
+def test_a_signal_stands_through_restarts_until_the_second_commit(start_world, shell_rank):
+    commit = f'trap "{BIN}/pset checkpoint 1 && {BIN}/pset checkpoint 2 && echo committed" XCPU; '
+    world = start_world(script=f"{commit}[ $PSET_RESTARTS$PSET_WORLD_RANK = 05 ] || {TRAPS}"
+                        + shell_rank)
     first = world.ranks()
     world.cluster.json("signal", "USR1", "atmosphere")
     eventually(lambda: reached(world, 1) == "4")
     os.kill(first[0]["pid"], signal.SIGKILL)
     second = world.ranks(restarts=1)
-    eventually(lambda: reached(world, 1) == "45")
+    eventually(lambda: reached(world, 1) == "445")
+    os.kill(second[0]["pid"], signal.SIGXCPU)
+    eventually(lambda: "committed" in world.output.read_text())
     os.kill(second[0]["pid"], signal.SIGKILL)
     world.ranks(restarts=2)
     world.cluster.json("signal", "USR2")
     eventually(lambda: reached(world, 2) == "012345")
     world.finish()
-    assert reached(world, 1) == "45"
+    assert reached(world, 1) == "445"
 
 
 def test_a_warning_passes_over_a_tool_that_runs_before_the_wrapped_program(start_world,

@@ -53,13 +53,18 @@ class MachineTest : public testing::Test {
                       .shape = shape,
                       .nodes = {0, 0, 1, 1},
                       .local = {{.rank = 2}, {.rank = 3}}};
-    std::string words =
-        step(Met{world, Ending::unpack(least.pack()), "", std::exchange(handed_, {})});
+    std::string words = step(Met{.world = world,
+                                 .least = Ending::unpack(least.pack()),
+                                 .crashes = std::exchange(handed_, {}),
+                                 .follows_warning = was_warned_});
     if (words == "start") released_ = tick() == "release";
     return words;
   }
 
-  std::string tick() { return step(Tick{{leased_until_.value_or(clocks_.now + 1h), clear_at_}}); }
+  std::string tick() {
+    return step(
+        Tick{.lease = {leased_until_.value_or(clocks_.now + 1h), clear_at_}, .grace = grace_});
+  }
 
   std::string run_for(Duration time) {
     std::string words;
@@ -117,6 +122,8 @@ class MachineTest : public testing::Test {
   std::vector<int64_t> handed_;       // to the next world
   std::optional<Time> leased_until_;  // or else it is renewed
   Time clear_at_;
+  GraceFacts grace_;
+  bool was_warned_ = false;
   bool released_ = false;  // at the last meeting
   uint64_t restarts_ = 0;
   std::optional<int64_t> checkpoint_;

@@ -33,23 +33,6 @@ TEST(EndByExits, IsRefusedOnceASpareHasBeenGivenARank) {
   EXPECT_TRUE(job.directory.ended());
 }
 
-TEST(DeferredEnd, ComesWithTheLastDepartureAndOutlastsAnElection) {
-  Job job(kCoupled, 7);
-  EXPECT_THAT(job.ask(End{.status = 75, .when_deserted = true}), IsOk());
-  job.kill({1, 2, 3, 4, 5, 6});
-  job.elect();
-  EXPECT_FALSE(job.directory.ended());
-  job.kill({7});
-  EXPECT_EQ(job.directory.concluded().value_or(End()).status, 75);
-}
-
-TEST(DeferredEnd, LeavesAJobThatGoesOnItsOwnStatus) {
-  Job job(kCoupled, 7);
-  EXPECT_THAT(job.ask(End{.status = 75, .when_deserted = true}), IsOk());
-  EXPECT_THAT(job.ask(End{}), IsOk());
-  EXPECT_EQ(job.directory.concluded().value_or(End{-1}).status, 0);
-}
-
 TEST(EndAfterALoss, LacksResultsThoughASpareHasTheRank) {
   for (const uint32_t processes : {6U, 7U}) {
     for (const Cause cause : {Cause::kCrashed, Cause::kNodeSilent, Cause::kDrained}) {
