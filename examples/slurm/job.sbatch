@@ -84,7 +84,7 @@ mind_time_limit() { # Slurm may move it, and kills this script at it, perhaps be
     if [[ $ends_at ]] && ((ends_at - EPOCHSECONDS < 600)); then
       ((ends_at - EPOCHSECONDS > 10)) || pause=2
       # pset itself flushes before the end that it was told of.
-      if [[ $ends_at != "$(cat "$first/ends-at")" && ! ($flusher && -e /proc/$flusher) ]]; then
+      if [[ $ends_at != "$(cat "$first/ends-at" 2>/dev/null)" && ! ($flusher && -e /proc/$flusher) ]]; then
         flush &
         flusher=$!
       fi

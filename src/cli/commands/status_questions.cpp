@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 
 #include "cli/daemons.hpp"
 #include "cli/history/job_log.hpp"
@@ -66,8 +65,9 @@ bool asks_for_requeue(const fs::path& dir) {
   });
   const Directory& directory = replay.directory();
   if (directory.ended()) return directory.ended()->status == EX_TEMPFAIL;
-  return has_task_asked ||
-         std::ranges::any_of(directory.worlds() | std::views::values, has_asked_for_requeue);
+  return has_task_asked || std::ranges::any_of(directory.worlds(), [](const auto& named) {
+           return has_asked_for_requeue(named.second);
+         });
 }
 
 const std::map<std::string, bool (*)(const fs::path&)>& questions() {

@@ -10,6 +10,7 @@
 #include "launch/membership/quorum_watch.hpp"
 #include "launch/node/dead_port_report.hpp"
 #include "launch/node/final_status.hpp"
+#include "launch/node/node_exit.hpp"
 #include "launch/node/setup.hpp"
 #include "launch/node/world_runners.hpp"
 
@@ -57,10 +58,7 @@ class Launcher {
     if (const Result<> opened = open(); !opened) return tl::unexpected(opened.error());
     while (true) {
       const bool acted = take_turn();
-      if (quit_ && runners_.empty() && !(keeper_ && keeper_->holds_up_exit())) {
-        supervision_.set_least_stake(Stake::kNone);
-        return *quit_;
-      }
+      if (const std::optional<Quit> quit = exit_.outcome()) return *quit;
       if (std::exchange(suspending_, false)) suspend();
       if (!acted) wait();
     }
@@ -89,14 +87,17 @@ class Launcher {
     if (takes_part()) serve_node(held);
     if (keeper_) keeper_->serve(current_time());
     const Time start_until = current_time() + kTimeToStartRanks;
-    bool acted = plan_.many_worlds && !quit_ && add_new_worlds(start_until);
+    bool acted = plan_.many_worlds && !exit_.is_due() && add_new_worlds(start_until);
     for (const auto& runner : runners_) runner->gather(start_until);
     if (takes_part()) look_for_damage();
     for (const auto& runner : runners_) acted = runner->decide(held) || acted;
     decide();
     pass_signals_on();
     pool_.surrender();
-    return see_runners_out() || acted;
+    const bool was_leaving = exit_.has_begun();
+    acted = exit_.serve() || acted;
+    if (exit_.has_begun() && !was_leaving) tell_all(Unfit{"", exit_.status()});
+    return acted;
   }
 
   bool add_new_worlds(Time deadline) {
@@ -108,7 +109,9 @@ class Launcher {
   }
 
   // Some world may still run here.
-  [[nodiscard]] bool takes_part() const { return !quit_ || runners_.has_one_before(Step::kSaving); }
+  [[nodiscard]] bool takes_part() const {
+    return !exit_.is_due() || runners_.has_one_before(Step::kSaving);
+  }
 
   [[nodiscard]] bool is_held() const {
     return supervision_.notice().held &&
@@ -151,7 +154,7 @@ class Launcher {
     ports_.serve(now, interfaces_);
     const SetName* world = nullptr;
     for (const auto& runner : runners_) {
-      if (runner->has_ranks() && !quit_) world = &runner->world().set;
+      if (runner->has_ranks() && !exit_.is_due()) world = &runner->world().set;
     }
     port_report_.serve(now, ports_.dead_port(), world);
     for (const auto& runner : runners_) runner->await_port(port_report_.awaits_verdict(now));
@@ -167,80 +170,24 @@ class Launcher {
   void decide() {
     for (Event& event : std::exchange(events_, {})) {
       const auto* ended = std::get_if<JobEnded>(&event);
-      if (ended && !quit_) note_end(*ended);
+      if (ended && !exit_.is_due()) note_end(*ended);
       const auto* signalled = std::get_if<Signalled>(&event);
-      if (keeper_ && quit_ && signalled && signalled->signal == SIGINT) keeper_->interrupt();
+      if (signalled && signalled->signal == SIGINT) exit_.interrupt();
       if (keeper_ && signalled && signalled->asks_to_leave()) keeper_->note_danger();
       if (!plan_.many_worlds) continue;
       if (signalled && is_warning(signalled->signal)) runners_.note_warning(signalled->signal);
       for (const Effect& effect : own_machine_.step({current_time()}, std::move(event))) {
-        if (const auto* say = std::get_if<Say>(&effect); say && !quit_) output_.say(say->text);
-        if (const auto* quit = std::get_if<Quit>(&effect); quit && !quit_) quit_ = *quit;
+        if (const auto* say = std::get_if<Say>(&effect); say && !exit_.is_due())
+          output_.say(say->text);
+        if (const auto* quit = std::get_if<Quit>(&effect); quit) exit_.note_quit(*quit);
       }
     }
-    const bool has_told_all = quit_.has_value();
-    for (const auto& runner : runners_) {
-      if (runner->step() == Step::kRunning || runner->quits_alone()) continue;
-      if (!quit_ || (quit_->status == 0 && runner->quit().job_over)) quit_ = runner->quit();
-    }
-    if (quit_ && !has_told_all) tell_all(Unfit{"", quit_->status});
   }
 
   void note_end(const JobEnded& ended) {
     ended_with_ = ended.status;
     if (plan_.many_worlds && plan_.policy.tells_end && plan_.first_rank == 0 && ended.status != 0)
       output_.say(ended.message);
-  }
-
-  // A world's slots stay members until its ranks have saved their state.
-  bool see_runners_out() {
-    const bool has_keeper_done = serve_keepers_exit();
-    const bool leaves_now =
-        quit_ && !runners_.has_one_before(Step::kAwaitsNode) && !std::exchange(has_left_, true);
-    if (leaves_now) leave_job(*quit_);
-    if (plan_.many_worlds && quit_ && !has_left_) withdraw_if_slow_to_leave();
-    for (const auto& runner : runners_) {
-      if (runner->step() == Step::kAwaitsNode && has_left_) runner->go_on();
-    }
-    runners_.remove_done();
-    return leaves_now || has_keeper_done;
-  }
-
-  // One world's ranks may take a long grace, and no other world can start here meanwhile. Most
-  // nodes leave sooner, with all of their slots in one change.
-  void withdraw_if_slow_to_leave() {
-    withdraw_at_ = std::min(withdraw_at_, current_time() + plan_.policy.signal_spread());
-    if (current_time() < withdraw_at_ || job_.is_over()) return;
-    std::set<std::string> saving;
-    for (const auto& runner : runners_) {
-      if (runner->step() < Step::kAwaitsNode) saving.insert(runner->name());
-      if (runner->step() == Step::kAwaitsNode) runner->leave_world();
-    }
-    pool_.withdraw_all_but(saving);
-    // A world may be waiting only for other nodes' ranks, and then nothing else serves the slots.
-    if (!takes_part()) pool_.serve();
-  }
-
-  // True once it has done.
-  bool serve_keepers_exit() {
-    if (!keeper_ || !quit_) return false;
-    keeper_->begin_exit(supervision_);
-    if (!has_left_ || runners_.has_one_before(Step::kFlushing) || !keeper_->holds_up_exit())
-      return false;
-    const bool are_results_safe =
-        plan_.flush && supervision_.notice().ended &&
-        std::ranges::all_of(runners_, [](const auto& one) { return one->report_results(); });
-    keeper_->serve_exit(supervision_, quit_->job_over, are_results_safe);
-    return !keeper_->holds_up_exit();
-  }
-
-  void leave_job(const Quit& quit) {
-    if (quit.orderly) {
-      const bool is_heard = pool_.leave();
-      for (const auto& runner : runners_) runner->leave_world();
-      if (is_heard) pool_.finish_surrenders();
-    }
-    if (!quit.job_over && !supervision_.notice().ended) pool_.detach();
   }
 
   void suspend() {
@@ -299,11 +246,9 @@ class Launcher {
   const std::unique_ptr<NodeKeeper> keeper_;
   const NodeServices services_;
   WorldRunners runners_;
+  NodeExit exit_{plan_, services_, runners_};
   Machine own_machine_{plan_.policy};  // with many worlds; it never has ranks
   std::optional<int> ended_with_;
-  std::optional<Quit> quit_;  // once the node is leaving
-  Time withdraw_at_ = kNever;
-  bool has_left_ = false;
   bool told_of_outage_ = false;
   bool suspending_ = false;  // once the runners have stopped their ranks
 };

@@ -82,6 +82,12 @@ void WorldRunners::report_services() {
   if (has_service) node_.supervision.note_only_serves();
 }
 
+WorldRunner& WorldRunners::named(const std::string& name) const {
+  const auto found = std::ranges::find(runners_, name, &WorldRunner::name);
+  PSET_ASSERT(found != runners_.end());
+  return **found;
+}
+
 bool WorldRunners::has_one_before(WorldRunner::Step step) const {
   return std::ranges::any_of(runners_, [&](const auto& runner) { return runner->step() < step; });
 }

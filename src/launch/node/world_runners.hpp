@@ -27,6 +27,8 @@ class WorldRunners {
   [[nodiscard]] auto begin() const { return runners_.begin(); }
   [[nodiscard]] auto end() const { return runners_.end(); }
   [[nodiscard]] bool empty() const { return runners_.empty(); }
+  // It must be one of them.
+  [[nodiscard]] WorldRunner& named(const std::string& name) const;
   [[nodiscard]] bool has_one_before(WorldRunner::Step step) const;
 
   // Once it has been removed: the last attempt of a job's only world that was started here.

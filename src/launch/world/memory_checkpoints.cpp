@@ -10,8 +10,6 @@ namespace pset::launch {
 namespace {
 
 constexpr size_t kTermsBytes = 8;
-// A launcher that is leaving waits so long for a majority, without which there is no flush.
-constexpr Duration kLongestOutage = std::chrono::seconds(10);
 constexpr int kBadInput = 2;
 constexpr const char* kFlushDiffers =
     "the launchers differ in --flush; give the same folder to all of them, or to none";
@@ -64,38 +62,6 @@ NodeKeeper::NodeKeeper(const Plan& plan, std::filesystem::path root, Output& out
 
 void NodeKeeper::serve(Time now) {
   for (const std::string& line : service_.serve(now)) output_.say(line);
-}
-
-void NodeKeeper::begin_exit(SupervisorLink& link) {
-  if (exit_ != Exit::kNone) return;
-  exit_ = Exit::kDue;
-  note_danger();
-  if (plan_.flush) link.set_least_stake(Stake::kRanks);
-}
-
-void NodeKeeper::serve_exit(SupervisorLink& link, bool job_over, bool are_results_safe) {
-  const Time now = current_time();
-  if (exit_ == Exit::kDue) {
-    exit_ = Exit::kHandingOver;
-    hands_over_until_ = job_over || has_job_ended() ? now : now + plan_.policy.signalled_grace();
-  }
-  if (exit_ == Exit::kHandingOver) {
-    if (!is_interrupted_ && now < hands_over_until_ && service_.holds_last_copy()) return;
-    service_.note_leaving();
-    exit_ = Exit::kFlushing;
-  }
-  if (exit_ != Exit::kFlushing) return;
-  // The flush needs a log that answers.
-  if (!is_interrupted_ && service_.owes_flush() && !link.notice().concluded &&
-      link.out_of_touch_for() < kLongestOutage) {
-    if (are_results_safe && link.notice().ended) link.note_only_flushes();
-    return;
-  }
-  service_.give_up_flushes(is_interrupted_           ? "its launcher was interrupted"
-                           : link.notice().concluded ? "the job was told not to wait for its flush"
-                                                     : "the job has no majority");
-  serve(now);
-  exit_ = Exit::kDone;
 }
 
 Keeper::Keeper(NodeKeeper& node, const Plan& plan, Output& output, std::deque<Event>& events)

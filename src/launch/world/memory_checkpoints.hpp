@@ -28,28 +28,20 @@ class NodeKeeper {
 
   // The launcher will leave, however long its ranks take. So the last commit is flushed at once.
   void note_danger() { service_.note_danger(); }
-  // The launcher is leaving. From now on the job's status waits for its part in the last flush.
-  void begin_exit(SupervisorLink& link);
-  // Call it again and again, once the slots have left and the last seals are settled. It hands
-  // copies on, and flushes. `are_results_safe` if the launcher stays for nothing else.
-  void serve_exit(SupervisorLink& link, bool job_over, bool are_results_safe);
-  // The user wants the launcher gone at once.
-  void interrupt() { is_interrupted_ = true; }
-  // From begin_exit() until serve_exit() has done its work.
-  [[nodiscard]] bool holds_up_exit() const { return exit_ != Exit::kNone && exit_ != Exit::kDone; }
+  // For the steps of the launcher's exit: see keep::Service.
+  [[nodiscard]] bool holds_last_copy() { return service_.holds_last_copy(); }
+  void note_leaving() { service_.note_leaving(); }
+  [[nodiscard]] bool owes_flush() { return service_.owes_flush(); }
+  void give_up_flushes(std::string_view why) { service_.give_up_flushes(why); }
 
  private:
   friend class Keeper;
-  enum class Exit : uint8_t { kNone, kDue, kHandingOver, kFlushing, kDone };
 
   const Plan& plan_;
   const std::filesystem::path root_;
   Output& output_;
   keep::Service service_;
   const Result<> opened_;
-  Exit exit_ = Exit::kNone;
-  Time hands_over_until_;
-  bool is_interrupted_ = false;
 };
 
 // One world's checkpoints, while it has ranks on this node.

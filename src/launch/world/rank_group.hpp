@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <memory>
-#include <ranges>
 
 #include "base/running_timer.hpp"
 #include "launch/environment/shm_folder.hpp"
@@ -62,7 +61,7 @@ class Crew {
     return present_ ? present_->ranks.bytes_written() : 0;
   }
   // The warnings that this launcher has had, and still owes to the present ranks or to later ones.
-  [[nodiscard]] auto warnings() const { return std::views::keys(warnings_); }
+  [[nodiscard]] const std::map<int, uint64_t>& warnings() const { return warnings_; }
   // While this is on, the failure of a rank that has sealed is reported only after the commit.
   void await_seals(bool awaits) { awaits_seals_ = awaits; }
   [[nodiscard]] bool holds_back_an_exit() const { return present_ && !present_->exits.empty(); }

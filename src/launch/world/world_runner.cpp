@@ -81,7 +81,10 @@ void WorldRunner::note_damage(Scratch::Damage damage) {
 }
 
 bool WorldRunner::decide(bool held) {
-  if (step_ != Step::kRunning) return serve_exit();
+  if (step_ != Step::kRunning) {
+    serve_exit();
+    return false;
+  }
   Lease lease = membership_->lease();
   if (is_last_attempt_) lease.until = kNever;
   gate_.note_lease(current_time(), lease.until, supervision_);
@@ -369,7 +372,7 @@ void WorldRunner::start_ranks(const StartRanks& start) {
   crew_.start(machine_.world(), membership_->world_file(), start.last_status);
   if (plan_.in_place) return;
   end_watch_.begin(current_time(), machine_.world().set);
-  for (const int warning : crew_.warnings()) end_watch_.note_warning(warning);
+  for (const auto& [warning, attempt] : crew_.warnings()) end_watch_.note_warning(warning);
 }
 
 void WorldRunner::kill_ranks(Time now) {

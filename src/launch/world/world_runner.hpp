@@ -8,6 +8,7 @@
 #include "launch/membership/early_finish.hpp"
 #include "launch/membership/shutdown_barrier.hpp"
 #include "launch/membership/slot_pool.hpp"
+#include "launch/policy/exit_order.hpp"
 #include "launch/world/end_watch.hpp"
 #include "launch/world/fence_command.hpp"
 #include "launch/world/hang_watch.hpp"
@@ -33,16 +34,7 @@ struct NodeServices {
 
 class WorldRunner {
  public:
-  // A runner passes through these in order.
-  enum class Step : uint8_t {
-    kRunning,
-    kSaving,      // the Machine has quit, and other nodes' ranks may be saving their state
-    kAwaitsNode,  // until leave_world() and go_on()
-    kSettling,    // the last checkpoint in memory
-    kFlushing,    // while the node is leaving, and its keeper has work
-    kAwaitsLeavers,
-    kDone
-  };
+  using Step = WorldStep;
 
   // `plan` is the world's own. `output` must outlive the result.
   [[nodiscard]] static Result<std::unique_ptr<WorldRunner>> open(Plan plan,
@@ -81,16 +73,14 @@ class WorldRunner {
   [[nodiscard]] bool has_ranks() const { return crew_.has_ranks(); }
   [[nodiscard]] bool is_service() const;
   [[nodiscard]] Step step() const { return step_; }
-  // Only after kRunning.
-  [[nodiscard]] const Quit& quit() const { return quit_; }
-  // Only after kRunning: the world has ended or moved on, which is nothing to the node.
-  [[nodiscard]] bool quits_alone() const { return quits_alone_; }
+  // Only after kRunning: what holds it up in its present step.
+  [[nodiscard]] WorldExitFacts exit_facts();
+  // As ExitOrder has decided.
+  void enter(Step step, bool has_job_ended);
   // The last that was started.
   [[nodiscard]] const World& world() const { return machine_.world(); }
   // In kAwaitsNode: tells the job that the ranks are gone for good.
   void leave_world() { membership_->leave(); }
-  // Ends kAwaitsNode.
-  void go_on();
   // In kFlushing: reports all that bears on the job's status. False if more may yet come.
   [[nodiscard]] bool report_results();
 
@@ -124,9 +114,8 @@ class WorldRunner {
 
   // world_runner_exit.cpp has these.
   void begin_exit(Quit quit);
-  [[nodiscard]] bool serve_exit();
-  [[nodiscard]] bool must_stay();
-  void take_next_step();
+  void serve_exit();
+  void make_last_reports();
   [[nodiscard]] bool may_others_be_saving();
   void report_ranks_cut_short();
 
@@ -162,12 +151,10 @@ class WorldRunner {
   // Of a declared world.
   std::optional<Ending> finish_;  // for the meeting, once the ranks' output has been written
   bool is_last_attempt_ = false;  // the world has ended with our ranks, which need no lease now
-  bool quits_alone_ = false;
+  bool quits_alone_ = false;      // as in WorldExitFacts
 
   Step step_ = Step::kRunning;
   Quit quit_;
-  Time stays_until_;             // in the present step
-  bool is_interrupted_ = false;  // by SIGINT, after the Machine had quit
 };
 
 }  // namespace pset::launch

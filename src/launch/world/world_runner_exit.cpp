@@ -1,5 +1,4 @@
-// What a runner stays for after its Machine has quit. A seal can be committed only while the node
-// is in the world, and a spare fetches its checkpoint only once the node is out of it.
+// A runner's part in the launcher's exit, whose order ExitOrder decides.
 #include "launch/world/world_runner.hpp"
 
 namespace pset::launch {
@@ -8,7 +7,6 @@ void WorldRunner::begin_exit(Quit quit) {
   if (step_ != Step::kRunning) return;
   quit_ = quit;
   step_ = Step::kSaving;
-  stays_until_ = current_time() + plan_.policy.signalled_grace();
   // Ranks that have outlived SIGKILL make the node leave, or their slots would be used again.
   if (quits_alone_ && crew_.has_ranks()) {
     quits_alone_ = false;
@@ -25,54 +23,35 @@ void WorldRunner::begin_exit(Quit quit) {
   if (quit.orderly) joint_exit_.note_ranks_gone();
 }
 
-bool WorldRunner::serve_exit() {
-  for (const Event& event : std::exchange(events_, {})) {
-    const auto* signalled = std::get_if<Signalled>(&event);
-    if (signalled && signalled->signal == SIGINT) is_interrupted_ = true;
-  }
+void WorldRunner::serve_exit() {
+  events_.clear();
   if (Keeper* keeper = crew_.keeper(); keeper && step_ < Step::kAwaitsLeavers)
     std::ignore = keeper->serve(current_time());
   if (step_ == Step::kSaving) end_watch_.serve(current_time(), false);
   leavers_.serve(current_time());
-  const Step before = step_;
-  while (!must_stay()) take_next_step();
-  return step_ != before;
 }
 
-bool WorldRunner::must_stay() {
+WorldExitFacts WorldRunner::exit_facts() {
+  WorldExitFacts facts{plan_.set, quit_, quits_alone_};
   Keeper* keeper = crew_.keeper();
-  const bool has_time = !is_interrupted_ && current_time() < stays_until_;
-  switch (step_) {
-    case Step::kSaving:
-      if (!is_interrupted_ && end_watch_.owes_requeue() &&
-          supervision_.out_of_touch_for() < plan_.frozen_limit) {
-        return true;
-      }
-      return has_time && quit_.orderly && !quit_.job_over && !supervision_.notice().ended &&
-             ((keeper && keeper->unsettled() && logged().current) || may_others_be_saving());
-    case Step::kSettling:
-      return has_time && keeper && quit_.job_over && keeper->is_settling(supervision_);
-    case Step::kFlushing:
-      return node_.keeper && node_.keeper->holds_up_exit();
-    case Step::kAwaitsLeavers:
-      return !leavers_.empty();
-    default:
-      return true;
+  if (step_ == Step::kSaving) {
+    facts.owes_requeue = end_watch_.owes_requeue();
+    facts.is_saving = may_others_be_saving() || (keeper && keeper->unsettled() && logged().current);
   }
+  facts.is_settling =
+      step_ == Step::kSettling && keeper && quit_.job_over && keeper->is_settling(supervision_);
+  facts.has_leavers = !leavers_.empty();
+  return facts;
 }
 
-void WorldRunner::go_on() {
-  PSET_ASSERT(step_ == Step::kAwaitsNode);
-  // The signal that pset run sends at the job's end may have come before our news of that end.
-  if (node_.keeper && !quit_.job_over) quit_.job_over = node_.keeper->has_job_ended();
-  stays_until_ = current_time() + plan_.policy.signalled_grace();
-  step_ = Step::kSettling;
+void WorldRunner::enter(Step step, bool has_job_ended) {
+  step_ = step;
+  if (step == Step::kAwaitsNode) end_watch_.report_unheard();
+  if (step == Step::kSettling && node_.keeper) quit_.job_over = quit_.job_over || has_job_ended;
+  if (step == Step::kAwaitsLeavers) make_last_reports();
 }
 
-void WorldRunner::take_next_step() {
-  if (step_ == Step::kSaving) end_watch_.report_unheard();
-  step_ = static_cast<Step>(static_cast<uint8_t>(step_) + 1);
-  if (step_ != Step::kAwaitsLeavers) return;
+void WorldRunner::make_last_reports() {
   if (Keeper* keeper = crew_.keeper()) {
     std::ignore = keeper->serve(current_time());
     if (quit_.job_over && !quits_alone_) keeper->say_farewell();

@@ -192,14 +192,16 @@ def test_launchers_that_are_asked_to_leave_hand_over_the_last_copies(start_job):
     eventually(lambda: not any(map(is_running, leaving)))
 
 
-def test_a_seal_that_is_never_committed_leaves_time_for_the_handover(start_job):
+@pytest.mark.parametrize("idle, last", [(0, 10), (None, 20)])
+def test_a_leavers_seal_leaves_time_for_the_handover_whether_or_not_all_join_it(start_job, idle,
+                                                                                last):
     job = start_job("--nodes", 3, "--spare-nodes", 2, "--grace", "5s",
-                    before="trap 'save 20; exit' TERM")
+                    before=f"trap '[ $PSET_WORLD_RANK = {idle} ] || save 20; exit' TERM")
     job.await_spares(4)
     job.commit(10)
     for node in 1, 2:
         os.kill(job.world.launcher_pid(node), signal.SIGTERM)
-    assert job.next_world() == restored(10)
+    assert job.next_world() == restored(last)
 
 
 @pytest.mark.parametrize("trouble", ["no quorum", "no daemon"])
