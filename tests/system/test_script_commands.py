@@ -33,7 +33,7 @@ def test_a_running_job_is_in_none_of_the_states_until_it_loses_its_quorum(cluste
     cluster.kill_daemon(2)
     eventually(lambda: states_of(cluster.node(0)) == ["no-quorum"])
     assert answer(cluster.node(0), "ended,no-quorum") == 0
-    assert answer(cluster.node(1), "ended,ending") == 1
+    assert answer(cluster.node(1), "ended,ending") == 125
     assert answer(cluster.node(1), "no-quorum") == 125
 
 

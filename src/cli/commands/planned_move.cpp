@@ -8,6 +8,7 @@
 #include "cli/commands/flush_now.hpp"
 #include "cli/commands/world.hpp"
 #include "cli/observer.hpp"
+#include "cli/outlast.hpp"
 #include "cli/words.hpp"
 #include "cli/world_list.hpp"
 #include "client/handles.hpp"
@@ -17,6 +18,7 @@ namespace {
 
 // Ranks work on from their commit until the move, and that work is lost.
 constexpr Duration kCheckpointPoll = std::chrono::milliseconds(5);
+constexpr Duration kListingInterval = std::chrono::seconds(1);
 
 bool is_wholly_on(const Bitmap& nodes, Observer& observer, const std::string& world) {
   const ViewHandle view = observer.latest();
@@ -144,17 +146,29 @@ void PlannedMove::make(const std::filesystem::path& dir, const Bitmap& drained,
   std::vector<std::string> names;
   if (!is_by_node) names = {choose_world(daemon, world_).name()};
   Observer observer(daemon);
-  if (is_by_node) names = worlds_on(drained, daemon, observer);
 
   std::map<std::string, std::optional<CommitWatch>> watches;
   for (const std::string& name : names) watches[name];
+  // Until the first move bars the nodes, a start or a repair can put another world on them.
+  Time listed_at = Time::min();
+  const auto list_worlds = [&] {
+    if (!is_by_node || (!watches.empty() && current_time() < listed_at + kListingInterval)) return;
+    listed_at = current_time();
+    for (const std::string& name :
+         outlast(dir, deadline, [&] { return worlds_on(drained, daemon, observer); })) {
+      watches[name];
+      if (std::ranges::count(names, name) == 0) names.push_back(name);
+    }
+  };
   // A small member has only the drained node, and the log does not show whether a spare took its
   // second copy. So it moves at a commit in memory, and is safe from its next commit on.
   std::set<std::string> moved;
   std::vector<std::string> to_flush;
   const auto is_done = [&](const std::string& name, std::optional<CommitWatch>& watch) {
     if (!watch) std::ignore = observer.latest();  // or an old commit could pass for the next
-    const admin::Status status = must(admin::call(daemon.dir, admin::GetStatus{.world = name}));
+    const admin::Status status = outlast(dir, deadline, [&] {
+      return must(admin::call(daemon.dir, admin::GetStatus{.world = name}));
+    });
     require_running(status);
     const WorldRecord& world = world_in(status, name);
     if (world.end && is_by_node) return true;
@@ -175,6 +189,7 @@ void PlannedMove::make(const std::filesystem::path& dir, const Bitmap& drained,
   while (true) {
     for (auto one = watches.begin(); one != watches.end();)
       one = is_done(one->first, one->second) ? watches.erase(one) : std::next(one);
+    list_worlds();
     if (watches.empty() || current_time() >= deadline) break;
     std::this_thread::sleep_for(kCheckpointPoll);
   }

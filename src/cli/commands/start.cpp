@@ -5,13 +5,16 @@
 
 #include "base/duration.hpp"
 #include "cli/commands.hpp"
+#include "cli/outlast.hpp"
 #include "cli/words.hpp"
 #include "cli/world_list.hpp"
 
 namespace pset::cli {
 namespace {
 
-constexpr Duration kRetryInterval = std::chrono::milliseconds(250);
+// Each refusal is an entry in every node's log, so a request is repeated this seldom unless the
+// sets or the spares have changed.
+constexpr Duration kLongestPause = std::chrono::seconds(5);
 
 struct StartOptions {
   std::string name;
@@ -57,26 +60,72 @@ StartWorld request_for(const StartOptions& options, const std::vector<WorldRecor
   return request;
 }
 
+// Submits one request until it is granted, and never takes its own world for another's.
+class Starter {
+ public:
+  Starter(std::filesystem::path dir, JobId job, StartWorld request)
+      : dir_(std::move(dir)), job_(job), request_(std::move(request)) {}
+
+  // Gives the refusal if there are too few spares, and throws any other failure.
+  Result<> try_once() {
+    const Daemon daemon = find_job(dir_, {.world = request_.terms.set});
+    require_run(daemon.dir, daemon.status.job, job_);
+    const Chance chance{daemon.status.epoch, daemon.status.spares, daemon.status.drained.count()};
+    if (refusal_ && chance == refused_chance_ && current_time() < refused_at_ + kLongestPause)
+      return tl::unexpected(*refusal_);
+    refusal_.reset();
+    const Result<admin::Status> started = call_patiently(daemon.dir, admin::Submit{request_});
+    if (started) return {};
+    const Error& error = started.error();
+    if (error.status == PSET_CONFLICT) {
+      refusal_ = error;
+      refused_chance_ = chance;
+      refused_at_ = current_time();
+      return tl::unexpected(error);
+    }
+    if (may_have_started_ && error.status == PSET_BAD_ARGUMENT && has_started(daemon)) return {};
+    if (error.status != PSET_NO_QUORUM && daemon.status.worlds.empty()) may_have_started_ = true;
+    throw Failure(error);
+  }
+
+ private:
+  using Chance = std::tuple<Epoch, size_t, size_t>;
+
+  [[nodiscard]] bool has_started(const Daemon& daemon) const {
+    return std::ranges::any_of(latest_worlds(daemon).worlds, [&](const WorldRecord& world) {
+      return encode(world.terms) == encode(request_.terms) && world.ranks == request_.ranks;
+    });
+  }
+
+  std::filesystem::path dir_;
+  JobId job_;
+  StartWorld request_;
+  bool may_have_started_ = false;  // a try at a free name has had no answer
+  std::optional<Error> refusal_;
+  Chance refused_chance_;
+  Time refused_at_;
+};
+
 int start(const Context& context, const StartOptions& options) {
   must(check_name(options.name));
   if (options.ranks == 0 && options.like.empty())
     throw Failure(PSET_BAD_ARGUMENT, "give --ranks, or --like and another world's name");
-  const Daemon daemon = find_job(context.dir);
-  if (!daemon.status.declares_worlds) throw no_declared_worlds();
-  const StartWorld request = request_for(
-      options, options.like.empty() ? std::vector<WorldRecord>() : latest_worlds(daemon).worlds);
   const Time deadline = current_time() + options.wait;
+  const Daemon daemon = outlast(context.dir, deadline, [&] { return find_job(context.dir); });
+  if (!daemon.status.declares_worlds) throw no_declared_worlds();
+  std::vector<WorldRecord> worlds;
+  if (!options.like.empty())
+    worlds = outlast(context.dir, deadline, [&] { return latest_worlds(daemon).worlds; });
+  const StartWorld request = request_for(options, worlds);
+  Starter starter(context.dir, daemon.status.job, request);
   for (bool told = false;; std::this_thread::sleep_for(kRetryInterval)) {
-    const Daemon asked = find_job(context.dir);
-    require_run(asked.dir, asked.status.job, daemon.status.job);
-    const Result<admin::Status> started = call_patiently(asked.dir, admin::Submit{request});
+    const Result<> started = outlast(context.dir, deadline, [&] { return starter.try_once(); });
     if (started) break;
-    // Both of these say that nothing has changed.
-    const Error& error = started.error();
-    const bool may_pass = error.status == PSET_CONFLICT || error.status == PSET_NO_QUORUM;
-    if (!may_pass || current_time() >= deadline) throw Failure(error);
-    if (!std::exchange(told, true))
-      progress(fmt::format("{}; waiting up to {}", error.message, format_duration(options.wait)));
+    if (current_time() >= deadline) throw Failure(started.error());
+    if (!std::exchange(told, true)) {
+      progress(fmt::format("{}; waiting up to {}", started.error().message,
+                           format_duration(options.wait)));
+    }
   }
   context.out.say({{"world", options.name}, {"ranks", request.ranks}},
                   fmt::format("started {} with {}", options.name, counted(request.ranks, "rank")));

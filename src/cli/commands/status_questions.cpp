@@ -3,6 +3,7 @@
 #include <sysexits.h>
 
 #include <algorithm>
+#include <exception>
 #include <map>
 
 #include "cli/daemons.hpp"
@@ -24,10 +25,16 @@ bool lacks_quorum(const fs::path& dir) {
   return status.job != JobId() && !status.in_touch && !status.ended;
 }
 
+// Only a daemon that is in touch can say that the job has no end.
+void require_daemon_in_touch(const fs::path& dir) {
+  if (lacks_quorum(dir))
+    throw Failure(PSET_NO_QUORUM, "this node has no quorum, so the job may have ended without it");
+}
+
 std::optional<End> end_in(const fs::path& dir) {
-  const Result<std::optional<End>> end = find_end(dir);
-  // Without a daemon, a log that can be read and has no end says no.
-  return end || end.error().status != PSET_UNREACHABLE ? must(end) : JobLog(dir).end();
+  const std::optional<End> end = must(find_end(dir));
+  if (!end) require_daemon_in_touch(dir);
+  return end;
 }
 
 bool has_ended(const fs::path& dir) { return end_in(dir).has_value(); }
@@ -38,9 +45,13 @@ bool has_ended_by_exits(const fs::path& dir) {
 }
 
 bool is_ending(const fs::path& dir) {
-  if (const Result<Daemon> daemon = find_daemon(dir)) return daemon->status.ending.has_value();
-  JobLog log(dir);
-  return !log.end() && log.may_have_an_end();
+  if (const Result<Daemon> daemon = find_daemon(dir)) {
+    if (daemon->status.ending) return true;
+  } else if (JobLog log(dir); log.end() || log.may_have_an_end()) {
+    return !log.end();
+  }
+  require_daemon_in_touch(dir);
+  return false;
 }
 
 bool has_asked_for_requeue(const WorldRecord& world) {
@@ -88,8 +99,16 @@ std::vector<std::string> states_to_ask_for() {
 
 int answer_is(const fs::path& dir, const std::vector<std::string>& states) try {
   require_meant_run(dir);
-  const auto holds = [&](const std::string& state) { return questions().at(state)(dir); };
-  return std::ranges::any_of(states, holds) ? kExitOk : kExitFailure;
+  std::exception_ptr unanswered;  // a yes to another question makes up for it
+  for (const std::string& state : states) {
+    try {
+      if (questions().at(state)(dir)) return kExitOk;
+    } catch (const Failure&) {
+      unanswered = std::current_exception();
+    }
+  }
+  if (unanswered) std::rethrow_exception(unanswered);
+  return kExitFailure;
 } catch (const Failure& failure) {
   progress(failure.what());
   return kExitUntold;
