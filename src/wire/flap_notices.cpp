@@ -3,6 +3,7 @@
 #include <ifaddrs.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
+#include <sodium.h>
 
 #include <utility>
 
@@ -29,9 +30,11 @@ uint32_t ip_in(const sockaddr* address) {
 struct FlapNotices::Note {
   Address to;
   std::optional<Duration> ago;  // none in a summons
+  uint64_t run = 0;             // a notice's sender draws this at its start
+  uint64_t serial = 0;          // rises with each notice of that run
 
   [[nodiscard]] bool valid() const { return !ago || (*ago >= Duration() && *ago < kArpRetry); }
-  PSET_FIELDS(to, ago)
+  PSET_FIELDS(to, ago, run, serial)
 };
 
 FlapNotices::FlapNotices(uv_loop_t* loop, const Identity& self, Send send, OnNotice on_notice)
@@ -41,6 +44,7 @@ FlapNotices::FlapNotices(uv_loop_t* loop, const Identity& self, Send send, OnNot
       on_notice_(std::move(on_notice)),
       routes_(self.address),
       subnet_(subnet_of(self.address)) {
+  ::randombytes_buf(&run_, sizeof run_);
   if (!subnet_) return;
   port_.emplace(
       loop, broadcast_for(self_), [this](std::string_view packet) { receive(packet); },
@@ -96,7 +100,8 @@ void FlapNotices::answer(Address summoner) {
   if (notices_ == kNoticesInABurst) return;
   ++notices_;
   const Address all = make_address(ip_of(broadcast_for(self_)), port_of(summoner));
-  port_->send(all, Datagram::seal(key_, self_, {0, encode(Note{all, now - changed_at_})}));
+  const Note notice{all, now - changed_at_, run_, ++serial_};
+  port_->send(all, Datagram::seal(key_, self_, {0, encode(notice)}));
 }
 
 bool FlapNotices::receive(std::string_view packet) {
@@ -106,6 +111,9 @@ bool FlapNotices::receive(std::string_view packet) {
   const Result<Note> note = decode<Note>(slice->bytes);
   if (!note) return false;
   if (note->ago) {
+    uint64_t& last = last_serials_[note->run];
+    if (note->serial <= last) return true;  // a replay would keep a dead node alive
+    last = note->serial;
     on_notice_(datagram->claimed_sender(), *note->ago);
   } else if (subnet_ && note->to == self_) {
     answer(datagram->claimed_sender());

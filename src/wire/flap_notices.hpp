@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "wire/datagram_port.hpp"
@@ -54,6 +55,9 @@ class FlapNotices {
   Time changed_at_ = Time::min();
   Time burst_began_ = Time::min();
   int notices_ = 0;  // in that burst
+  uint64_t run_ = 0;
+  uint64_t serial_ = 0;
+  std::map<uint64_t, uint64_t> last_serials_;  // by the run of each daemon that has had a flap
 };
 
 }  // namespace pset
