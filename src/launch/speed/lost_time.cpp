@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <cstdlib>
 
 #include "os/cpu_mask.hpp"
@@ -122,7 +123,8 @@ std::vector<LostTime::JobProcess> LostTime::read_job(pid_t daemon) {
   std::vector<JobProcess> job;
   for (const pid_t pid : processes) {
     const ProcessState state = state_of(pid);
-    if (state.unknown) return {};
+    // Linux credits nobody with the time of children for which their parent does not wait.
+    if (state.unknown || (state.ignored >> (SIGCHLD - 1) & 1) != 0) return {};
     job.push_back({CpuMask::allowed(pid), seconds_of(static_cast<double>(state.cpu_ticks))});
   }
   return job;
