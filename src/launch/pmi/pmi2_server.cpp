@@ -42,14 +42,17 @@ PmiServer::Answer PmiServer::serve_v2(const LocalRank& rank, const Pmi2Message& 
   if (command == "kvs-put" && put(key, request["value"])) return {response.bytes()};
   if (command == "kvs-fence") return enter_barrier(rank.rank, response.bytes());
   if (command == "info-getnodeattr") return get_node_value(rank.rank, request);
-  if (command == "info-putnodeattr") return put_node_value(request);
+  if (command == "info-putnodeattr") return put_node_value(rank.rank, request);
   if (command == "job-getid") return {response.add("jobid", world_.name()).bytes()};
   if (command == "fullinit") {
     response.add("pmi-version", 2).add("pmi-subversion", int64_t{0});
     response.add("rank", rank.rank).add("size", world_.size()).add("appnum", rank.program);
     return {response.add("debugged", "FALSE").add("pmiverbose", "FALSE").bytes()};
   }
-  if (command == "finalize") return {response.bytes(), RankFinalized{rank.rank}};
+  if (command == "finalize") {
+    ++turns_[rank.rank];
+    return {response.bytes(), RankFinalized{rank.rank}};
+  }
   if (command == "abort") return {"", RankAborted{rank.rank, status_of_abort(request)}};
   return {response_to(request, -1).add("errmsg", "not supported by pset launch").bytes()};
 }
@@ -70,14 +73,15 @@ PmiServer::Answer PmiServer::get_node_value(uint32_t rank, const Pmi2Message& re
     for (const LocalRank& local : world_.local) list += fmt::format(",{}", local.rank);
     return {finding(request, list.substr(1))};
   }
-  if (node_values_.contains(key)) return {finding(request, node_values_[key])};
+  const NodeKey own{turns_[rank], key};
+  if (node_values_.contains(own)) return {finding(request, node_values_[own])};
   if (request["wait"] != "TRUE") return {finding(request, std::nullopt)};
-  awaited_.insert({key, {rank, request}});
+  awaited_.insert({own, {rank, request}});
   return {};
 }
 
-PmiServer::Answer PmiServer::put_node_value(const Pmi2Message& request) {
-  const std::string key = request["key"];
+PmiServer::Answer PmiServer::put_node_value(uint32_t putter, const Pmi2Message& request) {
+  const NodeKey key{turns_[putter], request["key"]};
   const std::string& value = node_values_[key] = request["value"];
   Answer answer{response_to(request).bytes()};
   while (const auto waiter = awaited_.extract(key)) {

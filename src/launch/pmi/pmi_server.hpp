@@ -54,11 +54,14 @@ class PmiServer {
     std::string total;
   };
 
+  // A wrapper may run several programs in turn, and each has node attributes of its own.
+  using NodeKey = std::pair<uint32_t, std::string>;
+
   [[nodiscard]] Answer serve_v1(const LocalRank& rank, std::string_view line);
   [[nodiscard]] Answer serve_v2(const LocalRank& rank, const Pmi2Message& request);
   [[nodiscard]] std::optional<std::string> job_value(std::string_view key) const;
   [[nodiscard]] Answer get_node_value(uint32_t rank, const Pmi2Message& request);
-  [[nodiscard]] Answer put_node_value(const Pmi2Message& request);
+  [[nodiscard]] Answer put_node_value(uint32_t putter, const Pmi2Message& request);
 
   // False if a fence could not carry it.
   [[nodiscard]] bool put(std::string_view key, std::string_view value);
@@ -73,8 +76,9 @@ class PmiServer {
   Replies in_barrier_;
   std::deque<Replies> in_fences_;
   size_t asking_ = 0;  // of the world's ranks in the oldest fence, by the parts so far
-  std::map<std::string, std::string> node_values_;                        // which no fence carries
-  std::multimap<std::string, std::pair<uint32_t, Pmi2Message>> awaited_;  // ranks' requests for one
+  std::map<uint32_t, uint32_t> turns_;          // how many programs each rank has finalized
+  std::map<NodeKey, std::string> node_values_;  // which no fence carries
+  std::multimap<NodeKey, std::pair<uint32_t, Pmi2Message>> awaited_;  // ranks' requests for one
 };
 
 }  // namespace pset::launch
