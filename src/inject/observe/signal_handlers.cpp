@@ -17,6 +17,8 @@ namespace {
 PSET_NEXT(sigaction);
 PSET_NEXT(signal);
 PSET_NEXT(sysv_signal);
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+PSET_NEXT(sigset);
 PSET_NEXT(signalfd);
 PSET_NEXT(sigwaitinfo);
 PSET_NEXT(sigtimedwait);
@@ -66,7 +68,8 @@ std::optional<Report::Kind> note_handler(int number, sighandler_t handler) {
   if (number == SIGILL && is_shell()) doubt_handler(handler);
   if (!launch::is_warning(number)) return std::nullopt;
   Told& last = told[number];
-  if (handler == SIG_DFL || handler == SIG_IGN || std::exchange(last.handler, handler) == handler) {
+  if (handler == SIG_DFL || handler == SIG_IGN || handler == SIG_HOLD ||
+      std::exchange(last.handler, handler) == handler) {
     return std::nullopt;
   }
   using enum Report::Kind;
@@ -106,11 +109,12 @@ sighandler_t set_handler(decltype(&::signal) next, int number, sighandler_t hand
     return set_and_tell(number, handler, [&] { return next(number, handler); });
   struct sigaction old {};
   struct sigaction action {};
-  set_stop_action(next_sigaction(), nullptr, &old);
-  if (next(number, handler) == SIG_ERR) return SIG_ERR;
+  set_stop_action(next_sigaction(), number, nullptr, &old);
+  const sighandler_t before = next(number, handler);
+  if (before == SIG_ERR) return SIG_ERR;
   next_sigaction()(number, nullptr, &action);
-  set_stop_action(next_sigaction(), &action, nullptr);
-  return old.sa_handler;
+  set_stop_action(next_sigaction(), number, &action, nullptr);
+  return before == SIG_HOLD ? SIG_HOLD : old.sa_handler;
 }
 
 int taken(int signal, const siginfo_t& found, siginfo_t* info) {
@@ -124,16 +128,16 @@ int taken(int signal, const siginfo_t& found, siginfo_t* info) {
 
 // For the MPI library. The flag tells whether this process has taken SIGTERM.
 PSET_EXPORTED const std::atomic<bool>* pset_follow_sigterm() {
-  const std::atomic<bool>& was_stopped = follow_stops();
+  const std::atomic<bool>& was_stopped = follow_sigterm();
   struct sigaction action {};
   if (is_followed_stop(SIGTERM) && next_sigaction()(SIGTERM, nullptr, &action) == 0)
-    set_stop_action(next_sigaction(), &action, nullptr);
+    set_stop_action(next_sigaction(), SIGTERM, &action, nullptr);
   return &was_stopped;
 }
 
 PSET_EXPORTED int sigaction(int number, const struct sigaction* action,
                             struct sigaction* old) noexcept {
-  if (is_followed_stop(number)) return set_stop_action(next_sigaction(), action, old);
+  if (is_followed_stop(number)) return set_stop_action(next_sigaction(), number, action, old);
   return set_and_tell(number, action ? action->sa_handler : SIG_DFL,
                       [&] { return next_sigaction()(number, action, old); });
 }
@@ -145,6 +149,18 @@ PSET_EXPORTED sighandler_t signal(int number, sighandler_t handler) noexcept {
 // What signal() is in strict C. NOLINTNEXTLINE(bugprone-reserved-identifier)
 PSET_EXPORTED sighandler_t __sysv_signal(int number, sighandler_t handler) noexcept {
   return set_handler(next_sysv_signal(), number, handler);
+}
+
+PSET_EXPORTED sighandler_t sysv_signal(int number, sighandler_t handler) noexcept {
+  return set_handler(next_sysv_signal(), number, handler);
+}
+
+PSET_EXPORTED sighandler_t bsd_signal(int number, sighandler_t handler) noexcept {
+  return set_handler(next_signal(), number, handler);
+}
+
+PSET_EXPORTED sighandler_t sigset(int number, sighandler_t handler) noexcept {
+  return set_handler(next_sigset(), number, handler);
 }
 
 PSET_EXPORTED int signalfd(int file, const sigset_t* signals, int flags) noexcept {
