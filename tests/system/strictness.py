@@ -12,7 +12,8 @@ ALLOWED_SKIPS = [
     "PSET_TEST_WHOLE_MACHINE",
     # These depend on the machine.
     "this kernel's pidfds tell no status", "it needs x86-64's calls", "kernel.pid_max",
-    "this MPI's modules are for another gfortran",
+    "this MPI's modules are for another gfortran", "it needs cgroups of version 1",
+    "it needs eight cores",
     # The fault that was played is not the one that was meant.
     "the kill came too late"]
 
