@@ -97,11 +97,18 @@ void some(const int* count, int* handles, int* done, int* indexes, int* statuses
   call.pass_back(*done = completed, indexes);
 }
 
-// Open MPI's own form keeps the handle of a window that was freed with an error.
+// Open MPI's own forms keep the handle of what was freed with an error, and its number is used
+// again.
 void free_window(int* handle, int* error) {
   MPI_Win window = PMPI_Win_f2c(*handle);
   *error = PMPI_Win_free(&window);
   if (window == MPI_WIN_NULL) *handle = PMPI_Win_c2f(MPI_WIN_NULL);
+}
+
+void close_file(int* handle, int* error) {
+  MPI_File file = PMPI_File_f2c(*handle);
+  *error = PMPI_File_close(&file);
+  if (file == MPI_FILE_NULL) *handle = PMPI_File_c2f(MPI_FILE_NULL);
 }
 
 constexpr auto kWaitsome = some<PMPI_Waitsome>;
@@ -144,6 +151,7 @@ void prepare_for_fortran() { null_handle = PMPI_Request_c2f(MPI_REQUEST_NULL); }
 #pragma GCC visibility push(default)
 extern "C" {
 PSET_WITH_2(win_free, free_window)
+PSET_WITH_2(file_close, close_file)
 PSET_WITH_3(wait, wait)
 PSET_WITH_4(test, test)
 PSET_WITH_5(waitany, waitany)

@@ -10,6 +10,9 @@
 
 #include "deadline.hpp"
 
+// libpset has it for this library alone; see client/mpi_exports.cpp.
+extern "C" void pset_call_before_detach(void (*wait)());
+
 // All of this but `stay_at_exit` may run in the signal's handler.
 namespace pset::mpi {
 namespace {
@@ -80,6 +83,7 @@ void put_off_death(RankBoard& shared, RankEntry& own) {
   if (void* const follow = ::dlsym(RTLD_DEFAULT, "pset_follow_sigterm"))
     was_signalled = reinterpret_cast<Follow*>(follow)();
   std::atexit(stay_at_exit);
+  pset_call_before_detach(stay_at_exit);  // as a destructor does on the way out of main()
   if (current_handler() == SIG_DFL) std::signal(SIGTERM, on_sigterm);
 }
 

@@ -1,5 +1,6 @@
 // The C API's calls on a process that never wait.
 #include "client/handles.hpp"
+#include "client/mpi_exports.hpp"
 
 using namespace pset;
 
@@ -8,6 +9,7 @@ void pset_detach(pset_process* process) {
   const std::unique_ptr<pset_process> detached(process);
   if (!process || process->link->is_disowned()) return;
   guarded([&] {
+    outwait_peers_before_detach(*process);
     process->link.detach(*process->member);
     return PSET_OK;
   });

@@ -244,8 +244,12 @@ void Client::admit(const Attached& attached) {
     released_.insert(attached.process);
     return send(Release{attached.process});
   }
-  admissions_.push_back(attached.process);
+  admissions_.push_back({attached.process});
   if (attachment.state == State::kOutside) {
+    const Label label = attachment.options.label;
+    if (attachment.options.role == PSET_ROLE_LAYOUT && label.launch == 0 &&
+        attached.process != id_of_rank(label.rank))
+      admissions_.back().refused_rank = label.rank;
     attachment.marks.begin_at(session_.replica.view().epoch());
   } else {
     attachment.marks.skip_to(session_.replica.view().epoch());

@@ -91,8 +91,12 @@ class Client {
     return std::exchange(changes_, std::vector<Change>()).value_or(std::vector<Change>());
   }
 
+  struct Admission {
+    ProcessId process;
+    std::optional<uint32_t> refused_rank;  // of the layout: it asked for that, and is a spare
+  };
   // The attaches and rejoins that have taken effect since the last call.
-  [[nodiscard]] std::vector<ProcessId> take_admissions() { return std::exchange(admissions_, {}); }
+  [[nodiscard]] std::vector<Admission> take_admissions() { return std::exchange(admissions_, {}); }
 
   [[nodiscard]] const Session& session() const { return session_; }
 
@@ -186,7 +190,7 @@ class Client {
   bool fetching_ = false;
   bool moved_ = false;     // open calls may have a next step to take
   bool deferred_ = false;  // one of them waits for the client to catch up
-  std::vector<ProcessId> admissions_;
+  std::vector<Admission> admissions_;
   bool stirred_ = false;
 };
 

@@ -1,8 +1,6 @@
 // What the program's threads do with a link. The keeper's part is in link_upkeep.cpp.
 #include "client/daemon_link.hpp"
 
-#include "client/exit_report.hpp"
-
 #include <algorithm>
 
 namespace pset {
@@ -193,9 +191,9 @@ SetPointer DaemonLink::look_up_current(const Member& member, std::string_view na
   return set;
 }
 
-bool DaemonLink::has_left(const Member& member) {
+Attachment::State DaemonLink::state_of(const Member& member) {
   const Lock lock(mutex_);
-  return member.attachment->state == Attachment::State::kLeft;
+  return member.attachment->state;
 }
 
 pset_state DaemonLink::check(Member& member, const SetName& set, std::atomic<uint64_t>& current_at,
@@ -346,8 +344,7 @@ void DaemonLink::call_keeper() {
 }
 
 void DaemonLink::give_out(Time now) {
-  for (const ProcessId process : client_.take_admissions())
-    report_attachment(client_.session().job, process);
+  for (const Client::Admission& admission : client_.take_admissions()) note_admission(admission);
   const std::vector<ToDesk> messages = client_.flush(now);
   if (endpoint_ && endpoint_->greeted()) {
     endpoint_->set_reached(client_.session().replica.index());

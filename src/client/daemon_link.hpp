@@ -62,7 +62,7 @@ class DaemonLink {
   [[nodiscard]] bool release_if_stray(Member& member);
   void follow(const Member& member, const std::string& name);
   [[nodiscard]] ProcessId id_of(const Member& member);
-  [[nodiscard]] bool has_left(const Member& member);
+  [[nodiscard]] Attachment::State state_of(const Member& member);
   // 0 until the daemon has been heard.
   [[nodiscard]] JobId job() const { return JobId(job_.load()); }
 
@@ -152,6 +152,7 @@ class DaemonLink {
   void follow_bells(Poller& poller);
   void leave_bells();
   void await_next_run(Time now, Poller& poller);
+  void note_admission(const Client::Admission& admission);
   void watch_for_second_job(Time now);
   void doubt_silent_daemon(Time now, Errands& errands);
   void show_life(Time now);
@@ -184,9 +185,10 @@ class DaemonLink {
   Time beaten_;
   Time woke_at_;  // from the last suspension of this OS process
   Time connect_at_;
-  Time successor_due_ = kNever;  // see await_next_run()
-  Time doubted_until_ = kNever;  // see watch_for_second_job()
-  Time welcome_due_ = kNever;    // see doubt_silent_daemon()
+  Time successor_due_ = kNever;              // see await_next_run()
+  Time doubted_until_ = kNever;              // see watch_for_second_job()
+  std::optional<uint32_t> refusals_before_;  // only if another process had attached with its rank
+  Time welcome_due_ = kNever;                // see doubt_silent_daemon()
   Duration connect_gap_{};
   // The errands of a link that has been in its job.
   std::future<Result<Descriptor>> connection_;

@@ -167,10 +167,33 @@ void DaemonLink::leave_bells() {
   std::exchange(following_, nullptr)->remove(endpoint_->files().common_bell.get());
 }
 
-// A process can start before its daemon, and find another job's in the directory. If the two jobs
-// have one name, that shows only when its own daemon is refused.
+void DaemonLink::note_admission(const Client::Admission& admission) {
+  report_attachment(client_.session().job, admission.process);
+  const std::optional<uint32_t>& rank = admission.refused_rank;
+  if (!rank || !board_ || claim_.run != JobId()) return;
+  const std::optional<pset_member_info> first = board_->describe(id_of_rank(*rank));
+  if (!first || first->launch != 0 || first->rank != *rank) return;
+  // It is no restart of a rank that is still at work, so an earlier refusal counts too.
+  const auto has_first = [&](const SetPointer& set) {
+    return set->members.rank_of(id_of_rank(*rank)).has_value();
+  };
+  const bool is_double = std::ranges::any_of(client_.session().replica.view().sets(), has_first);
+  refusals_before_ = is_double ? 0 : board_->refusals();
+}
+
+// A process can start before its daemon, and find another job's in the directory. If nothing tells
+// the two jobs apart, that shows only when its own daemon is refused. One whose rank
+// was taken is in that doubt for good, and any other only at first.
 void DaemonLink::watch_for_second_job(Time now) {
-  if (intent_ != Intent::kJoin || !endpoint_ || doubted_until_ == Time()) return;
+  const uint32_t refusals = board_ ? board_->refusals() : 0;
+  if (refusals_before_ && std::exchange(*refusals_before_, refusals) < refusals) {
+    return fail_for_good(
+        {PSET_BAD_ARGUMENT,
+         "this rank had attached before, and a second daemon has been refused its "
+         "directory, so it may be of a second job; set PSET_JOB_ID to tell them apart"});
+  }
+  if (intent_ != Intent::kJoin || !endpoint_ || (doubted_until_ == Time() && !refusals_before_))
+    return;
   doubted_until_ = now < doubted_until_ ? std::min(doubted_until_, now + kHandoverTime) : Time();
   // This thread shows the process's life, and the disk may hang. So the daemon looks first.
   if (board_ && !board_->contested()) return;

@@ -1,8 +1,26 @@
 // What libpset has for the MPI library alone. It is no part of the public API.
+#include "client/mpi_exports.hpp"
+
+#include <atomic>
 #include <cstdlib>
 
 #include "client/handles.hpp"
 #include "local/rank_board.hpp"
+
+namespace {
+
+std::atomic<void (*)()> before_detach = nullptr;
+
+}  // namespace
+
+void pset::outwait_peers_before_detach(pset_process& process) {
+  const auto wait = before_detach.load();
+  if (wait != nullptr && process.link->state_of(*process.member) == Attachment::State::kIn) wait();
+}
+
+extern "C" [[gnu::visibility("default")]] void pset_call_before_detach(void (*wait)()) {
+  before_detach = wait;
+}
 
 // For how long a rank may still run that this version, or an earlier entry, has ousted.
 // PSET_FOREVER while the daemon can't tell, or the launcher's --fence-command is due. Each answer
@@ -22,5 +40,7 @@ extern "C" [[gnu::visibility("default")]] int64_t pset_ousted_run_for_ms(pset_pr
 
 // The public calls don't tell a process that has left from one that was evicted.
 extern "C" [[gnu::visibility("default")]] bool pset_has_left(pset_process* process) {
-  return pset::guarded_or(false, [&] { return process->link->has_left(*process->member); });
+  return pset::guarded_or(false, [&] {
+    return process->link->state_of(*process->member) == pset::Attachment::State::kLeft;
+  });
 }

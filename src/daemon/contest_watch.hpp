@@ -18,13 +18,21 @@ class ContestWatch {
     if (now < due_) return;
     const Duration interval = --looks_left_ > 0 ? kInterval : kSlowInterval;
     due_ = kNever;
-    const auto look = [directory = directory_] { return is_contested(directory); };
-    worker_.ask(look, [this, now, interval](bool contested) {
-      contested_ = contested;
+    const auto look = [directory = directory_] {
+      std::error_code missing;
+      return std::pair(is_contested(directory),
+                       std::filesystem::exists(directory / kRefusedName, missing) &&
+                           std::filesystem::remove(directory / kRefusedName, missing));
+    };
+    worker_.ask(look, [this, now, interval](std::pair<bool, bool> marks) {
+      contested_ = marks.first;
+      if (marks.second) ++refusals_;
       due_ = now + interval;
     });
   }
   [[nodiscard]] bool contested() const { return contested_; }
+  // Of daemons with this job's name and hosts.
+  [[nodiscard]] uint32_t refusals() const { return refusals_; }
 
  private:
   static constexpr Duration kInterval = std::chrono::milliseconds(200);
@@ -34,6 +42,7 @@ class ContestWatch {
   int64_t looks_left_ = 0;  // at the short interval
   Time due_;
   bool contested_ = false;
+  uint32_t refusals_ = 0;
   Worker& worker_;
 };
 

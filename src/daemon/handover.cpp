@@ -66,6 +66,16 @@ Result<DirectoryLock> lock_or_contest(const DaemonOptions& options) {
               name == options.job.name ? " with another host list" : "");
 }
 
+void note_refusal(const std::filesystem::path& dir, const Error& error) {
+  if (error.status != PSET_CONFLICT || is_contested(dir)) return;
+  if (const auto holder = read_job_note(dir); holder && is_fresh_name(holder->identity.name))
+    return;
+  // A local cluster has addresses of its own, so this daemon can't be a second job's.
+  if (id_of(dir / ".." / kClusterLockName)) return;
+  if (const Result<Descriptor> folder = open_own_folder(dir))
+    std::ignore = open_in(*folder, kRefusedName, O_WRONLY | O_CREAT);
+}
+
 // Commands would look at the cluster's nodes, and not at this daemon.
 Result<> check_not_a_cluster(const DaemonOptions& options) {
   if (!id_of(options.dir / kClusterLockName) || read_log_header(options.dir)) return {};
@@ -175,7 +185,8 @@ Result<DirectoryLock> take_over(const DaemonOptions& options, Logger& logger) {
   return check_not_a_cluster(options)
       .and_then([&] { return check_names_are_free(options.dir); })
       .and_then([&] {
-        return patiently(logger, for_lock, holder, [&] { return lock_or_contest(options); });
+        return patiently(logger, for_lock, holder, [&] { return lock_or_contest(options); })
+            .or_else([&](const Error& error) { note_refusal(options.dir, error); });
       })
       .and_then([&](DirectoryLock lock) {
         const auto take_port = [&] { return hold_port(options.self.address); };

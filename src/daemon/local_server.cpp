@@ -63,7 +63,7 @@ class LocalServer::Server {
     show(effects, out.news);
     board_.stamp(now, node_.in_touch_until(now));
     board_.show(node_.lease());
-    board_.show_contest(contest_.contested());
+    board_.show_contest(contest_.contested(), contest_.refusals());
     stamped_ = now;
     keep_from_lapping(effects, out.news);
 

@@ -34,6 +34,7 @@ struct BoardLayout {
   std::atomic<bool> ended;
   std::atomic<bool> concluded;
   std::atomic<bool> contested;     // a second job has left its mark in the directory
+  std::atomic<uint32_t> refusals;  // see kRefusedName
   std::atomic<uint64_t> reserved;  // bytes of `news` up to here may be half written
   std::atomic<uint64_t> written;
   Ring<size_t{256} << 10> news;
@@ -76,7 +77,10 @@ class BoardWriter {
   [[nodiscard]] bool bequeath(const News& news);
   void stamp(Time now, Time in_touch_until);
   void show(const Lease& lease);
-  void show_contest(bool contested) { board().contested.store(contested); }
+  void show_contest(bool contested, uint32_t refusals) {
+    board().contested.store(contested);
+    board().refusals.store(refusals);
+  }
 
  private:
   BoardWriter(Descriptor file, Mapping memory)
@@ -105,6 +109,7 @@ class BoardReader {
   [[nodiscard]] Time in_touch_until() const { return translate(board().in_touch_until.load()); }
   [[nodiscard]] Lease lease() const;
   [[nodiscard]] bool contested() const { return board().contested.load(); }
+  [[nodiscard]] uint32_t refusals() const { return board().refusals.load(); }
   // The job's status, if it has ended.
   [[nodiscard]] std::optional<int32_t> end() const {
     return board().ended.load() ? std::optional(board().job_status.load()) : std::nullopt;

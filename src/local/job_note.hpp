@@ -19,6 +19,9 @@ constexpr std::string_view kBriefNoteName = "_pset.job.brief";
 // A line for each job whose daemon was refused the directory, with the name that it gave. On a
 // full disk the lines are a link's text, and new ones have the name's digest.
 constexpr std::string_view kContestedName = "_pset.contested";
+// Left by a daemon that was refused the directory though it has the job's name and hosts. It may be
+// a second job's, or have been started twice. The directory's own daemon takes it away.
+constexpr std::string_view kRefusedName = "_pset.refused";
 // On admin.sock this asks for the note, and begins the answer.
 constexpr std::string_view kNoteBanner{"\0pset note\n", 11};
 // Has a folder for the log of each job that has been set aside.

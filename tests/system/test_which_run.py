@@ -225,6 +225,19 @@ def test_pset_down_stops_no_other_run_than_its_id_names(make_cluster):
     assert down.returncode == 1 and cluster.status()["state"] == "running"
 
 
+def test_a_process_whose_rank_was_taken_leaves_whenever_a_second_daemon_is_refused(make_cluster):
+    job = begin(make_cluster(), 1)
+    second = Job(job.cluster, [1], PSET_JOB="tide")
+    first = job.start_rank(1)
+    eventually(lambda: job.status(1)["processes"] == 1)
+    rank = second.start_rank(1)
+    eventually(lambda: job.status(1)["processes"] == 2)
+    assert_still_waits(rank)
+    assert second.spawn(1).wait() == 1
+    rank.wait(PATIENCE_S)
+    assert first.poll() is None
+
+
 def test_a_local_clusters_daemon_that_is_started_twice_ends_no_restarted_rank(make_cluster):
     cluster = make_cluster().up(1)
     first = cluster.start_rank(0, 0)

@@ -1,0 +1,11 @@
+// What libpset's public calls owe to the MPI library.
+#pragma once
+
+#include "pset.h"
+
+namespace pset {
+
+// A member's detach is a crash, so it waits wherever its exit would.
+void outwait_peers_before_detach(pset_process& process);
+
+}  // namespace pset
