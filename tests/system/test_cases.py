@@ -12,7 +12,7 @@ from harness import BIN, ROOT
 CASES = ROOT / "tests/cases"
 RIGHT, WRONG = 0, 1
 LIMIT_S = 600
-# Some open bugs are races, which one play may miss. A fixed bug gets one play, and no second chance.
+# Some open bugs are races, which one play may miss. A fixed bug gets only one play.
 PLAYS_OF_AN_OPEN_BUG = 3
 
 LACKS = {
