@@ -53,7 +53,7 @@ class Node {
 
  private:
   bool one_in(uint32_t count) { return random_() % count == 0; }
-  Duration some_time() { return one_in(2) ? Duration() : random_() % 300 * kTurn; }
+  Duration some_time() { return static_cast<int>(one_in(2) ? 0 : random_() % 300) * kTurn; }
   Time perhaps() { return one_in(4) ? Time() + 3 * some_time() : kNever; }
 
   [[nodiscard]] bool lasts(Time since, Duration time) const { return now_ - since < time; }
