@@ -65,8 +65,9 @@ enum class Occasion : uint8_t {
 
 struct FlushBegun {
   Occasion occasion = Occasion::kRoutine;
-  std::string word;  // a random one, for the folder's name
-  PSET_FIELDS(occasion, word)
+  std::string word;       // a random one, for the folder's name
+  bool replaces = false;  // the open flush, which is of an earlier commit
+  PSET_FIELDS(occasion, word, replaces)
 };
 
 // The node will write these ranks' files. With the world's size as the one rank, it will commit.

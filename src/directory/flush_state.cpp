@@ -38,7 +38,8 @@ struct Checker {
   }
 
   Result<> operator()(const FlushBegun& begun) const {
-    return require((state.unflushed || state.must_flush_rejection()) && !state.open &&
+    return require((state.unflushed || state.must_flush_rejection()) &&
+                       (!state.open || (begun.replaces && state.may_replace_flush())) &&
                        (!state.is_resuming() || begun.occasion == Occasion::kOnlyTry),
                    "there is nothing to flush now");
   }
@@ -344,6 +345,10 @@ bool FlushState::owes() const {
   const bool has_had_only_try = unflushed && failure && failure->id == unflushed->id &&
                                 failure->occasion == Occasion::kOnlyTry;
   return open || (!given_up_by && (must_flush_rejection() || (unflushed && !has_had_only_try)));
+}
+
+bool FlushState::may_replace_flush() const {
+  return open && !open->is_written() && unflushed && unflushed->id != open->commit.id;
 }
 
 std::optional<int64_t> FlushState::rejected_before(Version world) const {

@@ -140,6 +140,8 @@ struct FlushState {
   [[nodiscard]] bool must_flush_rejection() const {
     return is_rejecting && rejection && rejection->is_flushed;
   }
+  // Whether the open flush is of an earlier commit than the last, and can't have written its index.
+  [[nodiscard]] bool may_replace_flush() const;
   // The first number that was given up, if that attempt follows a rejection with no commit between.
   [[nodiscard]] std::optional<int64_t> rejected_before(Version world) const;
   [[nodiscard]] bool is_resuming() const { return resume && !resume->is_done; }

@@ -5,11 +5,10 @@
 #include <map>
 
 #include "directory/flush_state.hpp"
+#include "flush/rescue.hpp"
 
 namespace pset::flush {
 namespace {
-
-constexpr const char* kManifestName = "manifest.json";
 
 using Names = std::vector<std::string>;
 
@@ -213,8 +212,11 @@ Result<Findings> survey(Disk& disk, const Survey& task) {
   if (!found && found.error().status == PSET_NOT_FOUND && tenure.run == 0)
     found = begin_folder(disk, tenure.job);
   if (!found) return found;
-  const bool keeps_run =
-      tenure.run != 0 && *last == tenure.run && !task.has_skipped && found->index < task.next;
+  const Result<std::optional<Flushed>> rescued = adopt_rescued(disk, *found);
+  if (!rescued) return tl::unexpected(rescued.error());
+  if (const std::optional<Flushed>& one = *rescued) found->list.insert(found->list.begin(), *one);
+  const bool keeps_run = !*rescued && tenure.run != 0 && *last == tenure.run && !task.has_skipped &&
+                         found->index < task.next;
   found->run = keeps_run ? tenure.run : std::max(*last, found->index.run) + 1;
   return found;
 }
@@ -265,7 +267,8 @@ Result<Findings> relist(Disk& disk, const Relist& task) {
       .map([] { return Findings(); });
 }
 
-// Every later index is made from this one's list, or adds folders with higher names.
+// Every later index is made from this one's list, or adds folders with higher names, or a rescue
+// folder of this run.
 Result<Findings> prune(Disk& disk, const Prune& task) {
   if (const Result<> held = check_tenure(disk, task.tenure); !held)
     return tl::unexpected(held.error());
@@ -275,7 +278,10 @@ Result<Findings> prune(Disk& disk, const Prune& task) {
   }
   for (const std::string& name : disk.list(".").value_or(Names())) {
     const std::optional<IndexName> index = parse_folder_name(name);
-    if (index && *index < task.name && !lists(task.list, name)) disk.remove(name);
+    if (index && *index < task.name && !lists(task.list, name) &&
+        !parse_rescue_folder(task.name.run, name)) {
+      disk.remove(name);
+    }
   }
   return Findings();
 }
@@ -287,7 +293,11 @@ void make_room(Disk& disk, const WriteShare& task) {
   std::map<IndexName, std::string> leftovers;
   for (const std::string& folder : disk.list(".").value_or(Names())) {
     const std::optional<IndexName> name = parse_folder_name(folder);
-    if (name && name < own && !lists(task.earlier.list, folder)) leftovers.emplace(*name, folder);
+    if (parse_rescue_folder(task.tenure.run, folder)) {
+      remove_rescued(disk, folder);
+    } else if (name && name < own && !lists(task.earlier.list, folder)) {
+      leftovers.emplace(*name, folder);
+    }
   }
   if (!leftovers.empty() && leftovers.begin()->first < task.earlier.name)
     std::ignore = prune(disk, task.earlier);

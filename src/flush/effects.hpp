@@ -20,6 +20,7 @@ struct Facts {
   FlushState log;
   bool lacks_ranks = false;           // the world waits for spares
   Bitmap answering;                   // the nodes that the coordinator hears
+  CheckpointId committed;             // the last, even if it has been lost since
   std::optional<Duration> time_left;  // of the allocation, if that is known; negative after its end
 };
 

@@ -38,7 +38,8 @@ std::vector<Effect> Flusher::step(const Facts& facts, const Launcher& launcher) 
   const auto due = schedule_.step(facts, launcher);
   if (has_lasted(!std::holds_alternative<std::monostate>(due), due_since_, facts.now, turn_)) {
     const auto* occasion = std::get_if<Occasion>(&due);
-    occasion ? submit(facts, FlushBegun{*occasion, word_}) : submit(facts, FlushGivenUp());
+    occasion ? submit(facts, FlushBegun{*occasion, word_, facts.log.open.has_value()})
+             : submit(facts, FlushGivenUp());
   }
   if (const std::optional<OpenFlush>& open = facts.log.open) {
     Share& share =

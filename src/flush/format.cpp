@@ -105,6 +105,23 @@ std::string seal_of(std::string_view body) {
   return fmt::format("{{\"checksum\":\"{}\"}}\n", checksum_of(body));
 }
 
+Json json_of(const TarFile& file) {
+  return {{"name", file.name},
+          {"ranks", format_ranges(file.ranks)},
+          {"bytes", file.bytes},
+          {"table_offset", file.table_offset},
+          {"table_checksum", file.table_checksum}};
+}
+
+TarFile tar_file_in(const Json& one) {
+  TarFile file{one.at("name").get<std::string>(),
+               parse_ranges(one.at("ranks").get<std::string>()).value_or(Runs()),
+               number_in<uint64_t>(one.at("bytes")), number_in<uint64_t>(one.at("table_offset")),
+               one.at("table_checksum").get<std::string>()};
+  require(is_plain_name(file.name) && !file.ranks.empty() && file.table_offset < file.bytes);
+  return file;
+}
+
 }  // namespace
 
 struct Hasher::State {
@@ -162,13 +179,7 @@ Result<Catalog> parse_index(std::string_view text) {
 
 std::string format_manifest(const Manifest& manifest) {
   std::vector<Json> items;
-  for (const TarFile& file : manifest.files) {
-    items.push_back({{"name", file.name},
-                     {"ranks", format_ranges(file.ranks)},
-                     {"bytes", file.bytes},
-                     {"table_offset", file.table_offset},
-                     {"table_checksum", file.table_checksum}});
-  }
+  for (const TarFile& file : manifest.files) items.push_back(json_of(file));
   return format_lines({{"format", kFormat}, {"number", manifest.number}, {"ranks", manifest.ranks}},
                       "files", items);
 }
@@ -179,12 +190,7 @@ Result<Manifest> parse_manifest(std::string_view text) {
     require(manifest.ranks <= kMaxProcesses);
     std::vector<bool> seen(manifest.ranks);
     for (const Json& one : array_in(all.at("files"))) {
-      const TarFile& file = manifest.files.emplace_back(
-          TarFile{one.at("name").get<std::string>(),
-                  parse_ranges(one.at("ranks").get<std::string>()).value_or(Runs()),
-                  number_in<uint64_t>(one.at("bytes")), number_in<uint64_t>(one.at("table_offset")),
-                  one.at("table_checksum").get<std::string>()});
-      require(is_plain_name(file.name) && !file.ranks.empty() && file.table_offset < file.bytes);
+      const TarFile& file = manifest.files.emplace_back(tar_file_in(one));
       for_each_number(file.ranks, [&](uint32_t rank) {
         require(rank < seen.size() && !seen[rank]);
         seen[rank] = true;
@@ -192,6 +198,23 @@ Result<Manifest> parse_manifest(std::string_view text) {
     }
     require(std::find(seen.begin(), seen.end(), false) == seen.end());
     return manifest;
+  });
+}
+
+std::string format_receipt(const Receipt& receipt) {
+  return format_lines(
+      {{"format", kFormat}, {"ranks", receipt.size}, {"after", to_string(receipt.after)}}, "files",
+      {json_of(receipt.file)});
+}
+
+Result<Receipt> parse_receipt(std::string_view text) {
+  return parse(text, "the receipt", [](const Json& all) {
+    const std::optional<IndexName> after = parse_index_name(all.at("after").get<std::string>());
+    Receipt receipt{number_in<uint32_t>(all.at("ranks")), after.value_or(IndexName()),
+                    tar_file_in(array_in(all.at("files")).at(0))};
+    require(after && receipt.size <= kMaxProcesses && length(receipt.file.ranks) <= receipt.size);
+    for_each_number(receipt.file.ranks, [&](uint32_t rank) { require(rank < receipt.size); });
+    return receipt;
   });
 }
 

@@ -11,6 +11,7 @@ namespace pset::flush {
 
 constexpr uint64_t kFormat = 1;
 constexpr size_t kMaxTextBytes = size_t{64} << 20;  // of an index or a manifest
+constexpr const char* kManifestName = "manifest.json";
 constexpr const char* kTableName = "pset-table.json";
 
 // What an error's status says about the folder. After any other, the same work may yet succeed.
@@ -49,6 +50,13 @@ struct Manifest {
   std::vector<TarFile> files;  // each rank is in exactly one
 };
 
+// It says that a tar file in a rescue folder is on disk.
+struct Receipt {
+  uint32_t size = 0;  // of the world
+  IndexName after;    // the highest name that an index could have, as far as its writer knew
+  TarFile file;
+};
+
 // A keep::Role that means the same in another job, whose flags may name the programs in any order.
 struct SavedRole {
   std::string program;  // the set that its --program names; empty for the program after --
@@ -70,6 +78,8 @@ using Table = std::vector<TableRow>;
 [[nodiscard]] Result<Catalog> parse_index(std::string_view text);
 [[nodiscard]] std::string format_manifest(const Manifest& manifest);
 [[nodiscard]] Result<Manifest> parse_manifest(std::string_view text);
+[[nodiscard]] std::string format_receipt(const Receipt& receipt);
+[[nodiscard]] Result<Receipt> parse_receipt(std::string_view text);
 [[nodiscard]] std::string format_table(const Table& table);
 [[nodiscard]] Result<Table> parse_table(std::string_view text);
 

@@ -36,6 +36,16 @@ std::vector<fs::path> HeldParts::release(const FlushState& log, CheckpointId log
   return folders;
 }
 
+std::set<CheckpointId> HeldParts::checkpoints() const {
+  const std::lock_guard lock(mutex_);
+  std::set<CheckpointId> ids;
+  for (const auto& [part, checksum] : store_.holdings()) {
+    if (checksum) ids.insert(part.id);
+  }
+  for (const auto& [part, held] : held_) ids.insert(part.id);
+  return ids;
+}
+
 std::vector<uint32_t> HeldParts::ranks_of(CheckpointId id) const {
   const std::lock_guard lock(mutex_);
   std::set<uint32_t> ranks;

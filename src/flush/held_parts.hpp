@@ -29,6 +29,7 @@ class HeldParts {
   [[nodiscard]] std::vector<std::filesystem::path> release(const FlushState& log,
                                                            CheckpointId logged, Time read_at);
 
+  [[nodiscard]] std::set<CheckpointId> checkpoints() const;
   [[nodiscard]] std::vector<uint32_t> ranks_of(CheckpointId id) const;
   [[nodiscard]] Result<Opened> open(const keep::Part& part) const;
 

@@ -23,6 +23,7 @@ std::variant<std::monostate, Occasion, FlushGivenUp> Schedule::step(const Facts&
                                                                     const Launcher& launcher) {
   follow(facts, launcher);
   const FlushState& log = facts.log;
+  if (log.open && replaces(facts, *log.open, launcher)) return Occasion::kUrgent;
   if (log.open || !(log.unflushed || log.must_flush_rejection())) return {};
   const bool is_hopeless =
       log.failure && has_tried(log) &&
@@ -73,6 +74,20 @@ Schedule::Urgency Schedule::urgency_of(const Facts& facts, const Launcher& launc
       log.must_flush_rejection() ||
       (log.unflushed && log.flushed < hurried_ && hurried_ <= log.unflushed->id);
   return is_in_danger ? Urgency::kInDanger : Urgency::kRoutine;
+}
+
+// A handler seals just after the signal, and the time before SIGKILL may not do for two flushes.
+// This happens only once, or a program that goes on sealing would get none.
+bool Schedule::replaces(const Facts& facts, const OpenFlush& open, const Launcher& launcher) {
+  const FlushState& log = facts.log;
+  if (!launcher.is_in_danger || !log.may_replace_flush() ||
+      replaced_.value_or(open.name.serial) != open.name.serial ||
+      facts.now - began_at_ > std::max(kYoungFlush, slowest_ / kYoungFlushDivisor) ||
+      launcher.ranks_of(commit_).empty()) {
+    return false;
+  }
+  replaced_ = open.name.serial;
+  return true;
 }
 
 // Whether a flush of the present debt has failed since the urgency last rose.

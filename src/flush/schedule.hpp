@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "flush/effects.hpp"
 
@@ -20,6 +21,8 @@ struct Launcher {
   bool is_in_danger = false;        // it has been told to leave, or must for another reason
   bool is_leaving = false;          // its ranks are gone, and their seals are settled
   bool is_resuming = false;         // as Resumer::needs_flush()
+  std::function<std::set<CheckpointId>()> checkpoints;  // of which it has any files
+  CheckpointId committed;  // the last that it has heard of, also from other launchers
 };
 
 class Schedule {
@@ -32,6 +35,10 @@ class Schedule {
   // at least so long.
   static constexpr int kLastFlushes = 3;
   static constexpr Duration kShortestLastStretch = std::chrono::minutes(1);
+  // A flush that is this young makes way for that of a commit which follows the launcher's signal.
+  // So does one that has taken no more than this share of the slowest.
+  static constexpr Duration kYoungFlush = std::chrono::seconds(3);
+  static constexpr int kYoungFlushDivisor = 4;
 
   explicit Schedule(const Options& options) : every_(options.every), limit_(options.limit) {}
 
@@ -50,6 +57,7 @@ class Schedule {
 
   void follow(const Facts& facts, const Launcher& launcher);
   [[nodiscard]] Urgency urgency_of(const Facts& facts, const Launcher& launcher) const;
+  [[nodiscard]] bool replaces(const Facts& facts, const OpenFlush& open, const Launcher& launcher);
   [[nodiscard]] bool has_tried(const FlushState& log) const;
   [[nodiscard]] Duration retry_pause(const FlushState& log) const;
   [[nodiscard]] bool is_routine_due(const Facts& facts) const;
@@ -63,6 +71,7 @@ class Schedule {
   bool owes_ = false;
   uint64_t tries_after_ = 0;  // the serial of the last flush that was over when the urgency rose
   std::optional<Duration> failing_since_;  // with no success since, and while it is urgent
+  std::optional<uint64_t> replaced_;       // the serial of that flush
   uint64_t serial_ = 0;
   Duration began_at_{};    // of that serial
   Duration flushed_at_{};  // when a flush or a resume was last under way

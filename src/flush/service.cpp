@@ -20,8 +20,10 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kIdleTick{200};
-constexpr milliseconds kBusyTick{50};
+constexpr milliseconds kBusyTick{100};
 constexpr milliseconds kPatienceInterval{100};
+// A launcher that is leaving waits so long for a majority, unless it is writing a rescue folder.
+constexpr Duration kLongestOutage = std::chrono::seconds(10);
 // Time in which the job was suspended counts against nobody.
 constexpr Duration kLongestTick = milliseconds(500);
 
@@ -40,8 +42,10 @@ Service::Service(Settings settings, keep::Store& store, std::shared_ptr<LogWatch
       parts_(store),
       watch_(std::move(watch)),
       log_(*watch_, store.world()),
-      launcher_{std::bind_front(&HeldParts::ranks_of, &parts_)},
-      flusher_(settings_.options, random_word()) {
+      launcher_{.ranks_of = std::bind_front(&HeldParts::ranks_of, &parts_),
+                .checkpoints = std::bind_front(&HeldParts::checkpoints, &parts_)},
+      flusher_(settings_.options, random_word()),
+      rescuer_(settings_.options, random_word()) {
   threads_.spawn([this] { run(); });
 }
 
@@ -112,13 +116,18 @@ bool Service::is_awaited() {
   return is_awaited_;
 }
 
-// Thousands of launchers may leave together, so only those that have rank 0's files speak.
 void Service::give_up(std::string_view why) {
   const std::lock_guard lock(mutex_);
+  tell_of_loss(why);
+}
+
+// Thousands of launchers may leave together, so only those that have rank 0's files speak.
+void Service::tell_of_loss(std::string_view why) {
   const FlushState& log = facts_.log;
   const std::vector<uint32_t> ranks =
       log.unflushed ? parts_.ranks_of(log.unflushed->id) : launcher_.own_ranks;
-  if (log.owes() && !ranks.empty() && ranks[0] == 0) lines_.push_back(describe_loss(log, why));
+  if (log.owes() && !rescuer_.has_saved() && !ranks.empty() && ranks[0] == 0)
+    say(describe_loss(log, why));
 }
 
 bool Service::is_at_work() const {
@@ -128,8 +137,13 @@ bool Service::is_at_work() const {
 
 std::vector<std::string> Service::take_lines() {
   threads_.reap();
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(lines_mutex_);
   return std::exchange(lines_, {});
+}
+
+void Service::say(std::string line) {
+  const std::lock_guard lock(lines_mutex_);
+  lines_.push_back(std::move(line));
 }
 
 void Service::ring() const { eventfd_write(log_.bell(), 1); }
@@ -144,11 +158,15 @@ void Service::run() {
     if (served_ != resuming_) reading_.process.reset();
     served_ = resuming_;
     serve(flushing_, flusher_);
+    serve(rescuing_, rescuer_);
     if (served_) serve(reading_, served_->resumer);
     if (look && look->asked_at < submitted_at_) continue;
     const Time now = current_time();
     const Duration elapsed = std::min(now - std::exchange(ticked, now), kLongestTick);
-    if (!look) continue;
+    if (!look) {
+      step_out_of_touch(elapsed);
+      continue;
+    }
     step(*look, elapsed);
     if (launcher_.is_leaving && look->asked_at >= told_to_leave_at_) is_awaited_ = must_stay(*look);
     lock.unlock();
@@ -162,6 +180,7 @@ void Service::run() {
   } while (wait());
   flushing_.process.reset();
   reading_.process.reset();
+  rescuing_.process.reset();
 }
 
 void Service::send_submits() {
@@ -189,7 +208,8 @@ bool Service::wait() {
   };
   std::array watched{pollfd{threads_.stop_descriptor(), POLLIN}, pollfd{log_.bell(), POLLIN},
                      pollfd{descriptor_of(flushing_), POLLIN},
-                     pollfd{descriptor_of(reading_), POLLIN}};
+                     pollfd{descriptor_of(reading_), POLLIN},
+                     pollfd{descriptor_of(rescuing_), POLLIN}};
   poll(watched.data(), watched.size(), static_cast<int>(pause.count()));
   eventfd_t rings = 0;
   eventfd_read(log_.bell(), &rings);
@@ -221,13 +241,22 @@ void Service::step(const LogWatch::Look& look, Duration elapsed) {
             .log = world.flush,
             .lacks_ranks = world.lacks_ranks,
             .answering = job.answering,
+            .committed = world.committed,
             .time_left = time_left_until(job.ends_at)};
   launcher_.is_resuming = served_ && served_->resumer.needs_flush();
-  for (Effect& effect : flusher_.step(facts_, launcher_)) carry_out(effect, flushing_);
-  if (served_) {
-    for (Effect& effect : served_->resumer.step(facts_)) carry_out(effect, reading_);
-  }
+  outage_ = {};
+  carry_out(rescuer_.stop(), rescuing_, rescuer_);
+  carry_out(flusher_.step(facts_, launcher_), flushing_, flusher_);
+  if (served_) carry_out(served_->resumer.step(facts_), reading_, served_->resumer);
   is_active_ = facts_.log.open || launcher_.is_leaving || served_;
+}
+
+void Service::step_out_of_touch(Duration elapsed) {
+  outage_ += elapsed;
+  launcher_.committed = store_.committed();
+  carry_out(rescuer_.step(outage_, facts_, launcher_), rescuing_, rescuer_);
+  if (!launcher_.is_leaving || outage_ < kLongestOutage || rescuer_.is_at_work()) return;
+  if (std::exchange(is_awaited_, false)) tell_of_loss("the job has no majority");
 }
 
 bool Service::must_stay(const LogWatch::Look& look) {
@@ -238,7 +267,8 @@ bool Service::must_stay(const LogWatch::Look& look) {
   return !look.job->is_concluded && (flusher_.must_stay() || is_log_behind);
 }
 
-void Service::carry_out(Effect& effect, Work& work) {
+template <class Machine>
+void Service::carry_out(std::vector<Effect> effects, Work& work, Machine& machine) {
   const auto stop = [&](StopTask /*stop*/) {
     work.process.reset();
     work.folders.clear();
@@ -246,25 +276,26 @@ void Service::carry_out(Effect& effect, Work& work) {
   const auto start = [&](StartTask& asked) {
     stop({});
     if (const Result<> filled = fill_in(asked.task, work); !filled)
-      return flusher_.finished(tl::unexpected(filled.error()));
+      return machine.finished(tl::unexpected(filled.error()));
     work.process.emplace(settings_.helper, Order{settings_.options.folder, std::move(asked.task)});
   };
-  std::visit(Overloaded{stop, start,
-                        [&](Submit& submit) {
-                          submit.note.world = store_.world();
-                          submits_.push_back({submit.note});
-                        },
-                        [&](Say& say) { lines_.push_back(say.text); },
-                        [&](GiveWay& how) {
-                          submits_.push_back({Swap{world_, how.why}});
-                        },
-                        [&](EndJob& job) {
-                          job.end.by_program = true;  // so it cuts no other node's flush short
-                          if (store_.world().empty()) return submits_.push_back({job.end});
-                          submits_.push_back({EndWorld{world_, job.end}});
-                        },
-                        [&](StartRanks ranks) { served_->start = ranks; }},
-             effect);
+  const Overloaded carry{stop,
+                         start,
+                         [&](Submit& submit) {
+                           submit.note.world = store_.world();
+                           submits_.push_back({submit.note});
+                         },
+                         [&](Say& line) { say(std::move(line.text)); },
+                         [&](GiveWay& how) {
+                           submits_.push_back({Swap{world_, how.why}});
+                         },
+                         [&](EndJob& job) {
+                           job.end.by_program = true;  // so it cuts no other node's flush short
+                           if (store_.world().empty()) return submits_.push_back({job.end});
+                           submits_.push_back({EndWorld{world_, job.end}});
+                         },
+                         [&](StartRanks ranks) { served_->start = ranks; }};
+  for (Effect& effect : effects) std::visit(carry, effect);
 }
 
 Result<> Service::fill_in(Task& task, Work& work) const {
@@ -274,10 +305,15 @@ Result<> Service::fill_in(Task& task, Work& work) const {
       rank.roles = {saved(served_->restart.roles.at(rank.rank))};
     }
   }
+  if (auto* rescue = std::get_if<Rescue>(&task)) return open_parts(rescue->id, rescue->ranks, work);
   auto* write = std::get_if<WriteShare>(&task);
   if (!write || !facts_.log.open) return {};
-  for (RankFolder& rank : write->ranks) {
-    Result<HeldParts::Opened> part = parts_.open({facts_.log.open->commit.id, rank.rank});
+  return open_parts(facts_.log.open->commit.id, write->ranks, work);
+}
+
+Result<> Service::open_parts(CheckpointId id, std::vector<RankFolder>& ranks, Work& work) const {
+  for (RankFolder& rank : ranks) {
+    Result<HeldParts::Opened> part = parts_.open({id, rank.rank});
     if (!part) return tl::unexpected(part.error());
     rank.path = fmt::format("/proc/{}/fd/{}", getpid(), part->folder.get());
     rank.checksum = part->entry.checksum;

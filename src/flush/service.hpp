@@ -8,6 +8,7 @@
 #include "flush/held_parts.hpp"
 #include "flush/helper_process.hpp"
 #include "flush/log_watch.hpp"
+#include "flush/rescuer.hpp"
 #include "flush/resumer.hpp"
 #include "keep/disk_tier.hpp"
 #include "keep/threads.hpp"
@@ -52,9 +53,15 @@ class Service : public keep::DiskTier {
   template <class Machine>
   void serve(Work& work, Machine& machine);
   void step(const LogWatch::Look& look, Duration elapsed);
+  void tell_of_loss(std::string_view why);
+  void step_out_of_touch(Duration elapsed);
   [[nodiscard]] bool must_stay(const LogWatch::Look& look);
-  void carry_out(Effect& effect, Work& work);
+  template <class Machine>
+  void carry_out(std::vector<Effect> effects, Work& work, Machine& machine);
+  void say(std::string line);
   [[nodiscard]] Result<> fill_in(Task& task, Work& work) const;
+  [[nodiscard]] Result<> open_parts(CheckpointId id, std::vector<RankFolder>& ranks,
+                                    Work& work) const;
   [[nodiscard]] SavedRole saved(keep::Role role) const;
 
   const Settings settings_;
@@ -66,6 +73,7 @@ class Service : public keep::DiskTier {
   // Only the thread uses these.
   Work flushing_;
   Work reading_;
+  Work rescuing_;
   std::vector<admin::Submit> submits_;
   Time submitted_at_;  // an older look at the log would make the machines ask for the same again
 
@@ -76,12 +84,17 @@ class Service : public keep::DiskTier {
   Version own_world_;
   Launcher launcher_;
   Flusher flusher_;
+  Rescuer rescuer_;
+  Duration outage_{};  // since a daemon was last in touch
   std::shared_ptr<Resuming> resuming_;
   std::shared_ptr<Resuming> served_;  // the one whose task `reading_` has
   Time told_to_leave_at_;
   std::optional<Duration> leaving_since_;
   bool is_awaited_ = true;
   bool is_active_ = false;  // so the machines' clocks tick often
+
+  // The launcher's loop takes this at every turn, and must not wait while a helper is started.
+  std::mutex lines_mutex_;
   std::vector<std::string> lines_;
   keep::Threads threads_;
 };

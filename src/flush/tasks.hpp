@@ -1,6 +1,7 @@
 // Work in a world's folder on disk. Any of it may hang, so a helper process does it.
 #pragma once
 
+#include "directory/request.hpp"
 #include "flush/format.hpp"
 
 namespace pset::flush {
@@ -47,6 +48,18 @@ struct Adopt {
   IndexName name;
   std::vector<Flushed> list;
   PSET_FIELDS(tenure, newest, name, list)
+};
+
+// Writes files into a rescue folder: see flush/rescue.hpp.
+struct Rescue {
+  Tenure tenure;
+  CheckpointId id;
+  uint32_t size = 0;  // of the world
+  IndexName after;    // as in Receipt
+  bool are_second_copies = false;
+  std::string word;  // that no other task has
+  std::vector<RankFolder> ranks;
+  PSET_FIELDS(tenure, id, size, after, are_second_copies, word, ranks)
 };
 
 // Removes what an index that the log has makes needless.
@@ -119,7 +132,7 @@ struct Pack {
 };
 
 using Task = std::variant<Survey, Restore, Adopt, WriteShare, CommitFlush, Prune, Discard, Inspect,
-                          RejectOnDisk, Unpack, Pack, Relist>;
+                          RejectOnDisk, Unpack, Pack, Relist, Rescue>;
 
 // What a task has found or made. Each fills in only what bears on it.
 struct Findings {

@@ -6,6 +6,7 @@
 #include "flush/helper/commands.hpp"
 #include "flush/helper/tar_reader.hpp"
 #include "flush/helper/tar_writer.hpp"
+#include "flush/rescue.hpp"
 #include "keep/folder.hpp"
 #include "keep/room.hpp"
 
@@ -45,15 +46,19 @@ Result<Findings> restore(PosixDisk& disk, const Restore& task) {
   });
 }
 
+Result<TarFile> write_tar_in(PosixDisk& disk, const std::string& folder, const std::string& name,
+                             const std::vector<RankFolder>& ranks) {
+  return disk
+      .make(folder)
+      // Another node may have made the folder, and not yet have synced its name.
+      .and_then([&] { return sync_folder(disk.root()); })
+      .and_then([&] { return write_tar(disk.root() / folder / name, ranks, disk.progress()); });
+}
+
 Result<Findings> write_share(PosixDisk& disk, const WriteShare& task) {
   return check_tenure(disk, task.tenure)
       .map([&] { make_room(disk, task); })
-      .and_then([&] { return disk.make(task.folder); })
-      // Another node may have made the folder, and not yet have synced its name.
-      .and_then([&] { return sync_folder(disk.root()); })
-      .and_then([&] {
-        return write_tar(disk.root() / task.folder / task.name, task.ranks, disk.progress());
-      })
+      .and_then([&] { return write_tar_in(disk, task.folder, task.name, task.ranks); })
       .map([](TarFile file) { return Findings{.file = std::move(file)}; });
 }
 
@@ -107,6 +112,9 @@ Result<Findings> carry_out(const Order& order, const Progress& progress) {
                  [&](const Adopt& task) { return adopt(disk, task); },
                  [&](const WriteShare& task) { return write_share(disk, task); },
                  [&](const CommitFlush& task) { return commit(disk, task); },
+                 [&](const Rescue& task) {
+                   return rescue(disk, task, std::bind_front(write_tar_in, std::ref(disk)));
+                 },
                  [&](const Relist& task) { return relist(disk, task); },
                  [&](const Prune& task) {
                    disk.remove_old_drafts();

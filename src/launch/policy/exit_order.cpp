@@ -108,8 +108,7 @@ bool ExitOrder::has_world_before(WorldStep step, const ExitFacts& facts) const {
 
 std::string_view ExitOrder::excuse_for_flush(const ExitFacts& facts) const {
   if (is_interrupted_) return "its launcher was interrupted";
-  if (facts.is_job_concluded) return "the job was told not to wait for its flush";
-  return facts.out_of_touch_for >= kLongestOutage ? "the job has no majority" : "";
+  return facts.is_job_concluded ? "the job was told not to wait for its flush" : "";
 }
 
 }  // namespace pset::launch

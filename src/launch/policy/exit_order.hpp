@@ -86,9 +86,6 @@ using ExitEffect = std::variant<WorldEnters, NodeEnters, WithdrawSlots, GiveUpFl
 
 class ExitOrder {
  public:
-  // A launcher that is leaving waits so long for a majority, without which there is no flush.
-  static constexpr Duration kLongestOutage = std::chrono::seconds(10);
-
   // A node that can't be heard for `process_timeout` loses its slots anyway.
   ExitOrder(const Policy& policy, bool has_many_worlds, Duration process_timeout);
 

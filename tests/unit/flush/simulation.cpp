@@ -6,6 +6,8 @@
 #include "base/overloaded.hpp"
 #include "fake_disk.hpp"
 #include "flush/flusher.hpp"
+#include "flush/rescue.hpp"
+#include "flush/rescuer.hpp"
 #include "flush/resumer.hpp"
 
 namespace pset::flush {
@@ -25,16 +27,21 @@ struct Violation {
 // A checkpoint's bytes name it and all that it was computed from, as "1.4.7." does.
 using Lineage = std::string;
 
+Result<TarFile> write_tar(Disk& disk, const Lineage& bytes, const std::string& folder,
+                          const std::string& name, const std::vector<RankFolder>& ranks) {
+  TarFile file{name, {}, bytes.size(), 0, "none"};
+  for (const RankFolder& rank : ranks) append(file.ranks, rank.rank);
+  return disk.publish(folder + "/" + name, bytes).and_then([&](bool is_ours) -> Result<TarFile> {
+    if (is_ours) return file;
+    return fail(PSET_SYSTEM_ERROR, "it exists");
+  });
+}
+
 Result<Findings> write_share(Disk& disk, const WriteShare& task, const Lineage& bytes) {
-  TarFile file{task.name, {}, bytes.size(), 0, "none"};
-  for (const RankFolder& rank : task.ranks) append(file.ranks, rank.rank);
   return check_tenure(disk, task.tenure)
       .map([&] { make_room(disk, task); })
-      .and_then([&] { return disk.publish(task.folder + "/" + task.name, bytes); })
-      .and_then([&](bool is_ours) -> Result<Findings> {
-        if (is_ours) return Findings{.file = file};
-        return fail(PSET_SYSTEM_ERROR, "it exists");
-      });
+      .and_then([&] { return write_tar(disk, bytes, task.folder, task.name, task.ranks); })
+      .map([](const TarFile& file) { return Findings{.file = file}; });
 }
 
 // Gives the bytes as Findings::checksum.
@@ -154,9 +161,12 @@ class Simulation {
 
   void strike() {
     const uint32_t rank = draw(kRanks);
-    const uint32_t fault = draw(12);
+    const uint32_t fault = draw(14);
     has_excuse_ = has_excuse_ || fault == 2 || (fault >= 6 && fault <= 8);
     switch (fault) {
+      case 12:
+      case 13:
+        return lose_majority(rank);
       case 9:
       case 10:
       case 11:
@@ -208,6 +218,36 @@ class Simulation {
     require(!log_.loss(), "ends without the last commit or rejection on disk");
     ++tally_.endings;
     is_calm_ = is_full_ = are_ranks_gone_ = false;
+    begin_job();
+  }
+
+  // The nodes write a rescue folder, and one of them may be lost. Then the job is killed, and the
+  // next must go on from the last commit. Or the job goes on, and what they have written is
+  // outdated.
+  void lose_majority(uint32_t lost) {
+    const bool goes_on = draw(2) == 0;
+    const bool is_lost = draw(2) == 0;
+    const auto is_ours = [&](const auto& task) { return task.first == job_; };
+    // A writer that wakes late may take the folder for an outdated one.
+    const bool is_sure = !has_excuse_ && std::ranges::none_of(frozen_, is_ours) && log_.unflushed &&
+                         !log_.is_rejecting;
+    for (uint32_t rank = 0; rank < kRanks; ++rank) {
+      if (is_lost && rank == lost) continue;
+      Node& node = nodes_[rank];
+      const Facts facts = is_sure || node.facts.job.empty() ? facts_for(rank) : node.facts;
+      Rescuer rescuer(options_, fmt::format("r{}", ++names_));
+      Running task;
+      for (Duration outage{}; outage == Duration() || rescuer.is_at_work(); outage += kTurn) {
+        if (!is_sure && draw(100) == 0) break;
+        Launcher launcher = launcher_of(node, rank);
+        launcher.is_in_danger = true;
+        carry_out(rescuer.step(outage, facts, launcher), node, task);
+        advance(task, rescuer, node);
+      }
+      freeze(task);
+    }
+    if (goes_on) return;
+    if (is_sure && log_.unflushed) rescued_ = bytes_.at(log_.unflushed->id);
     begin_job();
   }
 
@@ -271,6 +311,10 @@ class Simulation {
     require(!log_.current || *log_.current < rejected_from_ || !log_.rejection,
             "resumes from one that was rejected");
     rejected_from_ = INT64_MAX;
+    if (const std::optional<Lineage> rescued = std::exchange(rescued_, std::nullopt)) {
+      require(lineage_ == rescued || log_.trial, "resumes from before one that was rescued");
+      ++tally_.rescues;
+    }
     if (log_.trial) {
       ++tally_.trials;
       std::erase_if(reported_, [&](const auto& one) { return !lineage_.starts_with(one.second); });
@@ -323,6 +367,11 @@ class Simulation {
             [&](const WriteShare& own) -> Work {
               const Lineage bytes = bytes_.at(node.facts.log.open.value_or(OpenFlush()).commit.id);
               return [=](Disk& disk) { return write_share(disk, own, bytes); };
+            },
+            [&](const Rescue& own) -> Work {
+              return [own, bytes = bytes_.at(own.id)](Disk& disk) {
+                return rescue(disk, own, std::bind_front(write_tar, std::ref(disk), bytes));
+              };
             },
             [&](const Restore& own) -> Work {
               return [=](Disk& disk) {
@@ -381,12 +430,34 @@ class Simulation {
                 .world = world_,
                 .does_world_run = true,
                 .has_job_ended = ending_ == Ending::kLogged,
-                .log = log_.excerpt_for(NodeId(rank))};
+                .log = log_.excerpt_for(NodeId(rank)),
+                .committed = bytes_.empty() ? CheckpointId() : bytes_.rbegin()->first};
     for (uint32_t other = 0; other < kRanks; ++other) {
       if (nodes_[other].paused_turns == 0 && !nodes_[other].has_left)
         facts.answering.set(NodeId(other));
     }
     return facts;
+  }
+
+  [[nodiscard]] Launcher launcher_of(const Node& node, uint32_t rank) const {
+    const auto ranks_of = [&node](CheckpointId id) {
+      std::vector<uint32_t> ranks;
+      for (uint32_t held = 0; held < kRanks; ++held) {
+        if (node.parts.contains({id, held})) ranks.push_back(held);
+      }
+      return ranks;
+    };
+    const auto checkpoints = [&node] {
+      std::set<CheckpointId> ids;
+      for (const auto& [id, held] : node.parts) ids.insert(id);
+      return ids;
+    };
+    return {ranks_of,
+            {rank},
+            ending_ != Ending::kNone,
+            node.is_leaving,
+            node.resumer && node.resumer->needs_flush(),
+            checkpoints};
   }
 
   void serve(Node& node, uint32_t rank) {
@@ -395,19 +466,7 @@ class Simulation {
     const Duration now = node.facts.now + kTurn;
     if (node.facts.job.empty() || !is_unlucky(4)) node.facts = facts_for(rank);
     node.facts.now = now;
-    const auto ranks_of = [&](CheckpointId id) {
-      std::vector<uint32_t> ranks;
-      for (uint32_t held = 0; held < kRanks; ++held) {
-        if (node.parts.contains({id, held})) ranks.push_back(held);
-      }
-      return ranks;
-    };
-    const Launcher launcher{ranks_of,
-                            {rank},
-                            ending_ != Ending::kNone,
-                            node.is_leaving,
-                            node.resumer && node.resumer->needs_flush()};
-    carry_out(node.flusher.step(node.facts, launcher), node, node.flushing);
+    carry_out(node.flusher.step(node.facts, launcher_of(node, rank)), node, node.flushing);
     node.has_left = node.is_leaving && !node.flusher.must_stay();
     advance(node.flushing, node.flusher, node);
     if (!node.resumer) return;
@@ -457,6 +516,7 @@ class Simulation {
   Lineage lineage_;                                    // of the ranks' state
   std::set<Lineage> computed_;                         // and not given up since
   std::vector<std::pair<int64_t, Lineage>> reported_;  // as flushed, and not rejected
+  std::optional<Lineage> rescued_;                     // until a world has resumed
   int64_t rejected_from_ = INT64_MAX;
   Files checked_;
   size_t checked_reports_ = 0;

@@ -1,4 +1,5 @@
-// A chain of jobs in one folder, with the real Flusher, Schedule, Resumer, log rules and commit.
+// A chain of jobs in one folder, with the real Flusher, Schedule, Rescuer, Resumer, log rules and
+// commit.
 //
 // Tasks are stopped before any call to the disk, and may go on in any later job. Notes are lost and
 // come late, and nodes see old states of the log. After each change of the folder, a reader with no
@@ -17,6 +18,7 @@ struct Tally {
   uint64_t resumes = 0;
   uint64_t rejections = 0;
   uint64_t trials = 0;
+  uint64_t rescues = 0;     // from which a later job has gone on
   uint64_t endings = 0;     // in which all launchers were told to leave
   uint64_t late_steps = 0;  // of tasks whose job is over
 };

@@ -17,7 +17,7 @@ TEST(FlushSimulation, NoLateWriteSpoilsTheFolder) {
     ASSERT_TRUE(violation.empty()) << "seed " << seed << " " << violation;
   }
   for (const uint64_t count : {tally.flushes, tally.resumes, tally.rejections, tally.trials,
-                               tally.endings, tally.late_steps}) {
+                               tally.rescues, tally.endings, tally.late_steps}) {
     EXPECT_GE(count, seeds / 4);
   }
 }

@@ -149,7 +149,7 @@ class Node {
 
   void check(GiveUpFlush give_up) {
     EXPECT_FALSE(give_up.why.empty());
-    EXPECT_TRUE(is_interrupted() || is_concluded() || outage() >= ExitOrder::kLongestOutage);
+    EXPECT_TRUE(is_interrupted() || is_concluded());
     has_given_up_ = true;
   }
 
