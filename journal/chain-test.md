@@ -26,6 +26,7 @@ A model tester who fixed none of those bugs rewrote it.
 - **The model runs until it is told to finish.** The old one idled short of a fixed last step, and so had nothing to commit in late jobs. The oracle computes the result for any number of steps, which also saves a run without faults.
 - **A last seal counts as committed although no rank hears so.** The manual's handler exits right after its seal. That seal is owed if every rank made it and the world had got over all faults. Seed 31 lost only that one checkpoint in 0.7.0.
 - **A kill excuses a commit if it leaves under 12 s.** A flush of the model takes about 0.2 s on busy cores. The wide margin keeps the test steady, and every loss in 0.7.0 was of a flush that never began or was never retried.
+- **A job has 50 s to end,** since the Slurm script now gives ranks a grace of 30 s. The runs on 0.7.0 had 30 s, against a grace of a day.
 - **The node timeout is 2 s,** except under Slurm, since the test forbids evictions and shares its cores.
 
 ## Wrong guesses
@@ -59,5 +60,5 @@ Under `--slurm`, seed 370 lost its checkpoints in the same way, and seed 7 ran a
 
 - It damages no checkpoint, and has no file system that caches names.
 - No node is cut off while it lives. `ensemble-storms` and `launch-trials` do that.
-- Without `--slurm`, it can't tell whether a job with a hung rank would be requeued.
+- Without `--slurm`, a job counts as requeued if it gets 75, or if its log asks for that at a time limit. The script's own part needs `--slurm`.
 - With `--slurm` there is no quota. A job with a time limit loses its nodes only at that limit, since Slurm refuses to move the limit of a job that has lost one.

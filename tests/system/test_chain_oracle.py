@@ -60,7 +60,7 @@ class Forgery:
     def kill(self, time):
         self.unsay("a", "exits")
         self.first.killed_at = self.first.over_at = time
-        self.first.status = self.first.is_requeued = None
+        self.first.status, self.first.is_requeued = None, False
 
     def restart(self, number, *blows):
         """The first job's last seal is then that of its second attempt."""
@@ -234,7 +234,7 @@ def a_node_is_lost_as_the_job_finishes(chain):
 
 @fails("stall")
 def a_job_stays_after_its_end(chain):
-    chain.first.over_at = 45
+    chain.first.over_at = 65
 
 
 @fails("stall")

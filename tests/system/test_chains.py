@@ -1,5 +1,5 @@
 """Chains of jobs with faults, from fixed seeds. `tests/mpi/flush-chains --plans SEED` prints what a
-seed draws, and journal/chain-test.md says what each of these found in 0.7.0."""
+seed draws, and journal/chain-test.md says what most of these found in 0.7.0."""
 
 import subprocess
 import sys
@@ -15,6 +15,14 @@ SEEDS = {
     "frozen-flushers": 2,
     "in-place": 3,
     "ensemble": 24,
+    "a-rank-hangs-at-the-time-limit": 559,
+    "the-folder-is-full-at-the-finish": 22,
+    "all-ranks-seal-and-exit-with-75": 702,
+    "a-finished-driver-has-started-a-member": 109,
+    "a-union-spans-the-members": 5,
+    "a-finished-coordinator-is-lost": 1916,
+    "a-service-ignores-sigterm": 35,
+    "a-killed-flush-fills-the-quota": 14,
 }
 
 

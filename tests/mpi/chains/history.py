@@ -71,7 +71,7 @@ class Run:
     killed_at: float = math.inf  # if it was not over by then
     over_at: float = math.inf
     status: Optional[int] = None
-    is_requeued: Optional[bool] = None  # None if only the Slurm script could tell
+    is_requeued: bool = False
     finished: dict = field(default_factory=dict)  # when pset first showed each world as finished
     on_disk: dict = field(default_factory=dict)  # each world's newest afterwards; None at damage
 

@@ -14,6 +14,7 @@ from launched_job import RACK_SIZE, address_of, eventually, ip
 from transcript import BIN, ROOT, Failed, Transcript
 
 from .history import REQUEUE
+from .oracle import STALL_S
 
 NODES = 5
 SCRIPT = ROOT / "examples/slurm/job.sbatch"
@@ -84,7 +85,7 @@ class Allocation(Transcript):
     def __init__(self, study, number):
         super().__init__()
         self._study, self._number = study, number
-        self._is_refused = False
+        self._is_refused = self._has_asked = False
         self._saved = study.folder / f"log{number}"
         self.slots, self.words = study.plan.slots, []
         self.bridge = f"chain{number}"
@@ -129,7 +130,8 @@ class Allocation(Transcript):
             pid for node in self.nodes if node.alive for pid in node.processes()[1:]])
 
     def expire(self):
-        """The scheduler's SIGKILL."""
+        """The scheduler's SIGKILL. Until then, the Slurm script looks for a 75."""
+        self._has_asked = self._is("asking-for-requeue")
         self.kill()
 
     def kill(self, spared=lambda pid: False):
@@ -141,17 +143,16 @@ class Allocation(Transcript):
 
     def conclude(self, run):
         """Saves the logs of the nodes that are left, and takes the job's status from them."""
-        if is_whole := self.is_over():  # the daemons leave once the job has its status
-            deadline = time.monotonic() + 3
-            while time.monotonic() < deadline and any(running(node, "psetd") for node in self.nodes
-                                                      if node.alive):
-                time.sleep(0.05)
-            self.kill()
+        if self.is_over():
+            deadline = time.monotonic() + STALL_S
+            while self._is("ending") and time.monotonic() < deadline:
+                time.sleep(0.2)
+            self.expire()
         for node in self.nodes:
             if node.alive:
                 pset("save-log", "--dir", self.folder / node.name, "--as", node.name, self._saved)
         run.status = 2 if self._is_refused else status_in(self._saved)
-        run.is_requeued = run.status == REQUEUE if is_whole else None
+        run.is_requeued = run.status == REQUEUE or (run.ending == "time_limit" and self._has_asked)
 
     def saved_log(self):
         return self._saved
@@ -159,6 +160,10 @@ class Allocation(Transcript):
     def story(self):
         log = pset("log", "--all", "--dir", self._saved)
         return "\n".join([*self.lines, log.stdout + log.stderr])
+
+    def _is(self, state):
+        return any(pset("status", "--dir", self.folder / node.name, "--is", state).returncode == 0
+                   for node in self.nodes if node.alive)
 
     def _launchers(self):
         return [pid for node in self.nodes if node.alive

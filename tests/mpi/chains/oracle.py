@@ -6,6 +6,8 @@ from .history import REQUEUE, RESULTS_LOST
 from .owed import losses
 
 STALL_S = 30
+# The Slurm script gives ranks that stay at an end 30 s until they are killed.
+END_S = 30 + 20
 # The manual gives 0.2 s from a rank's exit until its node may be lost.
 EXIT_S = 2
 # The verdict on a node may come after the node is back.
@@ -76,7 +78,7 @@ def result(history):
 def requeue(history):
     """A 75 after the scheduler's signal leads to a requeue, if the kill has left time for one."""
     for number, run in enumerate(history.runs):
-        if run.ending not in ("time_limit", "warning") or run.is_requeued is not False:
+        if run.ending not in ("time_limit", "warning") or run.is_requeued:
             continue
         if any(record.what == "exits" and record.number == REQUEUE and run.holds(record)
                and run.ending_at <= record.time < run.killed_at - EXIT_S
@@ -96,11 +98,11 @@ def status(history):
 
 def stall(history):
     """Within 30 s of the last fault, each world commits a new checkpoint, or is shown as finished.
-    A job that is asked to end does so within that time."""
+    A job that is asked to end does so within 20 s beyond the ranks' grace."""
     for number, run in enumerate(history.runs):
         calm_at = max([run.began, run.launched_at, *(blow.ended for blow in run.blows)])
-        if run.over_at > max(calm_at, run.ending_at) + STALL_S:
-            yield f"job {number} is not over {STALL_S} s after its {run.ending}"
+        if run.over_at > max(calm_at, run.ending_at) + END_S:
+            yield f"job {number} is not over {END_S} s after its {run.ending}"
         until = min(run.ending_at, run.over_at)
         for story in history.stories:
             if any(run.finished.get(story.world, until) < until for run in history.runs):

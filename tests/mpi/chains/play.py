@@ -10,7 +10,7 @@ import time
 from .faults import Striker
 from .history import REQUEUE, History, Run, now
 from .nodes import command_of, pset
-from .oracle import EXIT_S, STALL_S
+from .oracle import END_S, EXIT_S, STALL_S
 
 FLUSH_WAIT_S = 5
 
@@ -144,9 +144,9 @@ class JobPlayer:
             time.sleep(0.05)
         return holds or condition()
 
-    def _demand(self, condition):
+    def _demand(self, condition, seconds=STALL_S):
         calm_at = max([now(), *(blow.ended for blow in self.run.blows)])
-        if not self._wait_for(condition, calm_at - now() + STALL_S + 2):
+        if not self._wait_for(condition, calm_at - now() + seconds + 2):
             raise Stuck
 
     def _begin_ending(self):
@@ -168,7 +168,7 @@ class JobPlayer:
         self.run.over_at = now()
 
     def _finish(self):
-        self._demand(self._allocation.is_over)
+        self._demand(self._allocation.is_over, END_S)
         self.run.over_at = now()
 
     def _end(self):
