@@ -91,6 +91,10 @@ class Crew {
   void clear_up();
   // From start() until RanksGone.
   [[nodiscard]] bool has_ranks() const { return present_.has_value(); }
+  // The same, but only until kill().
+  [[nodiscard]] bool has_living_ranks() const {
+    return present_ && present_->kill_all_at == kNever;
+  }
   [[nodiscard]] Duration longest_wait(Time now) const;
 
  private:
