@@ -56,6 +56,17 @@ Each seed ran three times against commit 76b54be5, eight at a time on three core
 
 Under `--slurm`, seed 370 lost its checkpoints in the same way, and seed 7 ran a finished member again after a power cut.
 
+## After the first fixes
+
+These runs were of the commit "Log a warning or a 75 when it happens, and end waits that can't succeed", on three busy cores.
+
+| Run | Result |
+| --- | --- |
+| 13 of the seeds above, without 253 | 12 passed. Seed 370 had no final status 3 s after its launchers had left, and the test then gave up. It now waits for that status, and asks the log as the Slurm script does. That seed then passed twice. Why the status was late is not known. |
+| The unused seeds 3001 to 3040 | All passed. |
+| Six seeds under `--slurm` | Seeds 9, 370 and 3002 passed. Seeds 7, 3001 and 3003 ran a finished member again after a power cut, since the script had saved no log. |
+| Four ensembles whose first job ran on 0.7.0 | Two passed. The other two took over 15 s to resume while six Slurm clusters started on the same cores, and the test gave up. Both passed afterwards. |
+
 ## What it does not cover
 
 - It damages no checkpoint, and has no file system that caches names.
