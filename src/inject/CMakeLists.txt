@@ -5,7 +5,7 @@ set(observers common/report.cpp common/sanitizer.cpp observe/commands.cpp observ
               observe/wait_and_exec.cpp)
 add_library(pset-preload MODULE ${observers} common/weak_references.cpp observe/mpi_init.cpp
                                 observe/process_groups.cpp mpi_fixes/broken_connections.cpp
-                                mpi_fixes/mpich_finalize.cpp)
+                                mpi_fixes/mpich_finalize.cpp mpi_fixes/mpich_libfabric.cpp)
 # For tasks, whose MPI may belong to another process manager, and so must be left alone.
 add_library(pset-exits MODULE ${observers} observe/exit.cpp observe/sigterm_reads.cpp)
 foreach(library pset-preload pset-exits)

@@ -55,9 +55,6 @@ inline bool tell_manager(std::string_view line) {
          family == AF_UNIX && ::send(manager_socket(), line.data(), line.size(), MSG_NOSIGNAL) > 0;
 }
 
-// MPICH has reached the part of MPI_Finalize after which its peers close their connections.
-inline bool is_finalizing = false;
-
 // How the preloaded library finds the program's MPI.
 // Python loads MPI for one module alone, where RTLD_NEXT does not look.
 template <typename Function>

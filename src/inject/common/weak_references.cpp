@@ -67,7 +67,8 @@ class Object {
   void clear_if_ours(uintptr_t address, std::string_view name) const {
     const Elf64_Phdr* const data = segment_with(address, PT_LOAD);
     const bool may_be_ours = name.starts_with("MPI_") || name.starts_with("PMPI_") ||
-                             name.starts_with("PMIx_") || name.starts_with("ucp_");
+                             name.starts_with("PMIx_") || name.starts_with("ucp_") ||
+                             name.starts_with("fi_");
     if (!may_be_ours || data == nullptr || (data->p_flags & PF_W) == 0) return;
     void*& reference = *at_address<void*>(address);
     if (library_of(reference) != library_of(_DYNAMIC) || ::dlsym(RTLD_NEXT, name.data()) != nullptr)

@@ -1,8 +1,6 @@
 // Most MPI libraries drop what was under way on a connection that breaks, and then wait for it for
 // ever, or abort as if the program had failed. Here they tell the launcher, which restarts the
 // world. A break counts only before MPI_Finalize, in which sound peers close their connections.
-#include "inject/mpi_fixes/broken_connections.hpp"
-
 #include <fcntl.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
@@ -16,17 +14,30 @@
 #include <string_view>
 
 #include "inject/common/interpose.hpp"
+#include "inject/common/report.hpp"
+#include "inject/mpi_fixes/mpich_finalize.hpp"
+#include "local/mpi_watch.hpp"
 
 namespace pset::mend {
 namespace {
 
-void report(std::string_view line) {
-  // The MPI library mends its own, and its ranks break connections as they exit after the job's
-  // end.
-  if (std::getenv("PSET_IN_PLACE") == nullptr) tell_manager(line);
+using launch::AbortCause;
+
+// It goes by PMI, so that it comes before the abort with which MPICH may answer the break.
+void report_mpich_break() {
+  if (is_before_last_barrier()) tell_manager("cmd=pset_peer_closed\n");
 }
 
-void report_break() { report("cmd=pset_disconnected\n"); }
+// Open MPI does not need $PMI_FD, so a wrapper may have closed it. That socket is only for a rank
+// in a network namespace of its own.
+void report(AbortCause cause) {
+  // The MPI library mends its own, and its ranks break connections as they exit after the job's
+  // end.
+  if (std::getenv("PSET_IN_PLACE") != nullptr) return;
+  if (tell(Report::Kind::kAborts, static_cast<int>(cause))) return;
+  tell_manager(cause == AbortCause::kBrokenConnection ? "cmd=pset_disconnected\n"
+                                                      : "cmd=pset_unsent\n");
+}
 
 // The first fields of ucp_ep_params_t.
 struct EndpointParameters {
@@ -40,22 +51,15 @@ struct EndpointParameters {
   void* argument;
 };
 
-// Whether an MPICH is known to set `is_finalizing` before any of its peers closes a connection.
-bool is_mpich_watched = false;
-
 void on_mpich_endpoint_error(void* /*argument*/, void* /*endpoint*/, signed char /*status*/) {
-  if (!is_finalizing) report_break();
-}
-
-void on_new_mpich_endpoint_error(void* /*argument*/, void* /*endpoint*/, signed char /*status*/) {
-  if (is_mpich_watched && !is_finalizing) report_break();
+  report_mpich_break();
 }
 
 bool is_open_mpi() { return open_mpi_constant("ompi_mpi_comm_world") != 0; }
 
 // Its peers close their connections only after a barrier, by when this says yes.
 bool has_open_mpi_finalized() {
-  auto* const ask = reinterpret_cast<int (*)(int*)>(::dlsym(RTLD_DEFAULT, "PMPI_Finalized"));
+  auto* const ask = from_mpi<int(int*)>("PMPI_Finalized");
   int finalized = 1;
   if (ask != nullptr) ask(&finalized);
   return finalized != 0;
@@ -63,8 +67,8 @@ bool has_open_mpi_finalized() {
 
 // In MPI_Finalize it matters only if the peer still waits for something, which the launcher judges.
 void report_open_mpi_break(bool has_unsent) {
-  if (!has_open_mpi_finalized()) return report_break();
-  if (has_unsent) report("cmd=pset_unsent\n");
+  if (!has_open_mpi_finalized()) return report(AbortCause::kBrokenConnection);
+  if (has_unsent) report(AbortCause::kLostLastMessage);
 }
 
 void on_open_mpi_endpoint_error(void* /*argument*/, void* /*endpoint*/, signed char /*status*/) {
@@ -133,9 +137,8 @@ bool is_past_its_handshake(int socket) {
 
 // libfabric closes a broken connection, and tells its caller nothing of what was lost on it.
 void check_libfabric(const void* caller, int socket, int error) {
-  if (is_break(error) && is_in(caller, "/libfabric.so") && is_past_its_handshake(socket) &&
-      (is_mpich_watched ? !is_finalizing : is_open_mpi() && !has_open_mpi_finalized()))
-    report_break();
+  if (!is_break(error) || !is_in(caller, "/libfabric.so") || !is_past_its_handshake(socket)) return;
+  is_open_mpi() ? report_open_mpi_break(false) : report_mpich_break();
 }
 
 ssize_t check_message(const void* caller, int socket, ssize_t count) {
@@ -146,47 +149,21 @@ ssize_t check_message(const void* caller, int socket, ssize_t count) {
   return count;
 }
 
-// MPI_Finalize calls this for the attribute that was set first on MPI_COMM_SELF, and so after all
-// of the program's own.
-int await_finalizing_ranks(int /*group*/, int /*key*/, void* /*value*/, void* /*state*/) {
-  is_finalizing = true;
-  return from_mpi<int(int)>("PMPI_Barrier")(kMpichWorld);
-}
-
 }  // namespace
-
-void watch_mpich_connections() {
-  constexpr int kMpichSelf = 0x44000001;
-  using Delete = decltype(await_finalizing_ranks);
-  void* const own_function = from_mpi<void>("MPIR_Dup_fn");
-  auto* const create = from_mpi<int(void*, Delete*, int*, void*)>("PMPI_Comm_create_keyval");
-  auto* const set = from_mpi<int(int, int, void*)>("PMPI_Comm_set_attr");
-  if (is_mpich_watched || own_function == nullptr || is_old_mpich(own_function) ||
-      create == nullptr || set == nullptr || std::getenv("PSET_IN_PLACE") != nullptr)
-    return;
-  int key = 0;
-  is_mpich_watched = create(nullptr, await_finalizing_ranks, &key, nullptr) == 0 &&
-                     set(kMpichSelf, key, nullptr) == 0;
-}
 
 extern "C" [[gnu::visibility("default")]] signed char ucp_ep_create(
     void* worker, const EndpointParameters* parameters, void** endpoint) {
   const void* caller = __builtin_return_address(0);
   auto* const create = next_for<decltype(ucp_ep_create)>(caller, __func__);
   const bool is_open_mpis = is_in(caller, "/libmpi.so.40") || is_in(caller, "/mca_pml_ucx.so");
-  const bool is_new_mpichs = is_in(caller, "/libmpi.so.12");
-  if (!(is_open_mpis || is_new_mpichs || is_old_mpich(caller)) ||
-      parameters->fields != EndpointParameters::kHasAddress)
+  if (!(is_open_mpis || is_mpich(caller)) || parameters->fields != EndpointParameters::kHasAddress)
     return create(worker, parameters, endpoint);
-  const EndpointParameters handled{parameters->fields | EndpointParameters::kHasHandler,
-                                   parameters->address, 0,
-                                   is_open_mpis    ? on_open_mpi_endpoint_error
-                                   : is_new_mpichs ? on_new_mpich_endpoint_error
-                                                   : on_mpich_endpoint_error,
-                                   nullptr};
+  const EndpointParameters handled{
+      parameters->fields | EndpointParameters::kHasHandler, parameters->address, 0,
+      is_open_mpis ? on_open_mpi_endpoint_error : on_mpich_endpoint_error, nullptr};
   constexpr signed char kUnreachable = -6;
   const signed char status = create(worker, &handled, endpoint);
-  if (status == kUnreachable && is_old_mpich(caller)) report_break();  // MPICH aborts next
+  if (status == kUnreachable && is_old_mpich(caller)) report_mpich_break();  // MPICH aborts next
   return status;
 }
 

@@ -1,5 +1,8 @@
 // MPI Sessions: each set that lies within the world is a process set, `pset://NAME`. Neither Open
 // MPI 5.0 nor MPICH can take those from a process manager, so the calls about them end here.
+#include "inject/mpi_fixes/sessions.hpp"
+
+#include <poll.h>
 #include <unistd.h>
 
 #include <array>
@@ -7,6 +10,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
+#include <utility>
 
 #include "inject/common/interpose.hpp"
 #include "inject/common/report.hpp"
@@ -21,6 +25,8 @@ using Handle = uintptr_t;
 constexpr const char* kWorld = "mpi://WORLD";
 
 std::atomic<int> open_sessions = 0;
+std::atomic<int> pmix_depth = 0;  // Open MPI nests another PMIx_Init and its end in its start
+bool has_awaited_others = false;  // since Open MPI last left its PMIx server
 
 // A program may take our functions for a sign that an older MPI has them.
 template <typename... Arguments>
@@ -30,6 +36,10 @@ int call(const char* name, Arguments... arguments) {
 }
 
 bool is_open_mpi() { return from_mpi<void>("ompi_mpi_init") != nullptr; }
+
+bool is_in_open_mpi(const void* caller) {
+  return std::strstr(library_of(caller), "/libmpi.so.40") != nullptr;
+}
 
 Handle read_handle(const void* place) {
   Handle handle = 0;
@@ -84,7 +94,34 @@ int meet(Handle session, Handle info, Handle error_handler) {
   return error;
 }
 
+// A fence of all the world's ranks, which needs nothing of MPI. So a rank can enter it even after
+// MPI has closed its connections. One that `serves` answers the peers that are still at work.
+void pass_last_fence(bool serves) {
+  using Callback = void (*)(int, void*);
+  const Callback note = [](int /*status*/, void* flag) {
+    static_cast<std::atomic<bool>*>(flag)->store(true);
+  };
+  std::atomic<bool> is_over = false;
+  if (call("PMIx_Fence_nb", nullptr, size_t{0}, nullptr, size_t{0}, note, &is_over) != 0) return;
+  auto* const progress = serves ? from_mpi<int()>("opal_progress") : nullptr;
+  while (!is_over) {
+    if (progress == nullptr || progress() == 0) ::poll(nullptr, 0, 1);
+  }
+}
+
 }  // namespace
+
+void note_pmix_init(const void* caller) {
+  if (is_in_open_mpi(caller)) ++pmix_depth;
+}
+
+void await_other_sessions(const void* caller) {
+  if (!is_in_open_mpi(caller) || --pmix_depth != 0) return;
+  if (!std::exchange(has_awaited_others, false) && from_mpi<void>("PMPI_Session_init") != nullptr &&
+      !has_had_world()) {
+    pass_last_fence(false);
+  }
+}
 
 #pragma GCC visibility push(default)
 extern "C" {
@@ -102,12 +139,10 @@ int PMPI_Session_init(Handle info, Handle error_handler, void* session) {
 }
 
 // Open MPI's waits for nobody, so a rank could answer a peer that has exited, and die of SIGPIPE.
-// The barrier serves the peers that are still at work, and the fence outlasts its own messages.
 int PMPI_Session_finalize(void* session) {
   if (session != nullptr && --open_sessions == 0 && is_open_mpi() && !has_had_world()) {
-    const int error = meet(read_handle(session), open_mpi_constant("ompi_mpi_info_null"),
-                           open_mpi_constant("ompi_mpi_errors_return"));
-    if (error == 0) call("PMIx_Fence", nullptr, size_t{0}, nullptr, size_t{0});
+    pass_last_fence(true);
+    has_awaited_others = true;
   }
   return call(__func__, session);
 }

@@ -12,7 +12,7 @@
 #include "inject/common/elf_scan.hpp"
 #include "inject/common/interpose.hpp"
 #include "inject/common/report.hpp"
-#include "inject/mpi_fixes/broken_connections.hpp"
+#include "inject/mpi_fixes/sessions.hpp"
 #include "inject/observe/shell_errors.hpp"
 
 namespace pset::mend {
@@ -111,6 +111,7 @@ void note_exit(int status) {
 
 // 0 if the library has none of the three known binary interfaces.
 uintptr_t world_handle() {
+  constexpr uintptr_t kMpichWorld = 0x44000000;
   constexpr uintptr_t kStandardWorld = 0x101;
   uintptr_t world = open_mpi_constant("ompi_mpi_comm_world");
   if (world == 0 && from_mpi<void>("MPIR_Dup_fn") != nullptr) world = kMpichWorld;
@@ -125,7 +126,6 @@ void check_world() {
   int size = 0;
   if (world != 0) from_mpi<int(uintptr_t, int*)>("PMPI_Comm_size")(world, &size);
   if (size != 0) refuse_wrong_world(size);
-  if (size > 1 && world == kMpichWorld) watch_mpich_connections();
 }
 
 // The function that `caller` would have had without us. It may be a serial stand-in's.
@@ -220,11 +220,13 @@ PSET_EXPORTED int MPI_Initialized(int* started) {
 // Open MPI calls it however it was itself started. The PMIx server is not told the caller's id.
 PSET_EXPORTED int PMIx_Init(void* process, void* options, size_t count) {
   greet();
+  note_pmix_init(__builtin_return_address(0));
   return from_mpi<decltype(PMIx_Init)>(__func__)(process, options, count);
 }
 
 // Nor is it told which process has finalized.
 PSET_EXPORTED int PMIx_Finalize(const void* options, size_t count) {
+  await_other_sessions(__builtin_return_address(0));
   const int error = from_mpi<decltype(PMIx_Finalize)>(__func__)(options, count);
   if (from_mpi<int()>("PMIx_Initialized")() == 0) tell(Report::Kind::kFinalized);
   return error;

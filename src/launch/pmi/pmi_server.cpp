@@ -13,6 +13,10 @@ constexpr std::string_view kAskingKey = "pset.asking";
 constexpr std::string_view kAllAsk = "cmd=pset_sessions all=1\n";
 constexpr std::string_view kSomeAsk = "cmd=pset_sessions all=0\n";
 
+// An MPICH rank gives this to the fence of its start if it will wait in a last barrier before it
+// closes its connections. Every node sees the same fence, and so agrees on whether all will.
+constexpr std::string_view kWaitingKey = "pset.waiting";
+
 // Cuts off and returns what comes before the first `mark`, or else everything.
 std::string_view cut(std::string_view& text, char mark) {
   const std::string_view head = text.substr(0, text.find(mark));
@@ -79,6 +83,13 @@ PmiServer::Answer PmiServer::serve_v1(const LocalRank& rank, std::string_view li
                                                           : "cmd=put_result rc=-1 msg=no_key\n"};
   }
   if (command == "barrier_in") return enter_barrier(rank.rank, "cmd=barrier_out rc=0\n");
+  if (command == "pset_will_wait") {
+    will_all_wait_ = false;  // that was of the ranks' last programs
+    unshared_ += fmt::format("{}\n", kWaitingKey);
+    return {};
+  }
+  if (command == "pset_will_all_wait")
+    return {fmt::format("cmd=pset_waiting rc={}\n", will_all_wait_ ? 0 : 1)};
   if (command == "pset_session") {
     unshared_ += fmt::format("{}\n", kAskingKey);
     return enter_barrier(rank.rank, std::string(kAllAsk));
@@ -106,7 +117,9 @@ PmiServer::Answer PmiServer::serve_v1(const LocalRank& rank, std::string_view li
   if (command == "finalize") return {"cmd=finalize_ack rc=0\n", RankFinalized{rank.rank}};
   if (command == "abort") return {"", RankAborted{rank.rank, status_in(field(line, "exitcode"))}};
   // From pset-preload.so. The rank goes on, but has lost messages.
-  if (command == "pset_disconnected") return {"", RankAborted{rank.rank, 1, true, true}};
+  if (command == "pset_disconnected" || (command == "pset_peer_closed" && will_all_wait_))
+    return {"", RankAborted{rank.rank, 1, true, true}};
+  if (command == "pset_peer_closed") return {};  // the peer may only have finished
   if (command == "pset_unsent") return {"", LastMessageLost{rank.rank}};
   // A spawn is many lines for each of its programs, and only the last program's are answered.
   if (line.starts_with("totspawns=")) spawns_[rank.rank].total = field(line, "totspawns");
@@ -124,6 +137,7 @@ void PmiServer::learn(std::string_view part) {
     const std::string_view key = cut(line, ' ');
     values_[key] = line;
     if (key == kAskingKey) ++asking_;
+    if (key == kWaitingKey) ++waiting_;
   }
 }
 
@@ -159,6 +173,7 @@ std::optional<FenceEntered> PmiServer::take_full_barrier() {
 PmiServer::Replies PmiServer::leave_barrier() {
   Replies replies = std::move(in_fences_.front());
   in_fences_.pop_front();
+  if (waiting_ > 0) will_all_wait_ = std::exchange(waiting_, 0) == world_.size();
   const size_t asking = std::exchange(asking_, 0);
   if (asking == 0 || asking == world_.size()) return replies;
   Replies answers;

@@ -75,6 +75,9 @@ class PmiServer {
   std::map<uint32_t, Spawn> spawns_;  // by rank
   Replies in_barrier_;
   std::deque<Replies> in_fences_;
+  bool will_all_wait_ = false;
+  size_t waiting_ = 0;  // of the world's ranks, those that say in the oldest fence that they will
+
   size_t asking_ = 0;  // of the world's ranks in the oldest fence, by the parts so far
   std::map<uint32_t, uint32_t> turns_;          // how many programs each rank has finalized
   std::map<NodeKey, std::string> node_values_;  // which no fence carries

@@ -36,9 +36,8 @@ void WireUp::use_helper(std::unique_ptr<Helper> helper) {
 }
 
 Result<Descriptor> WireUp::connect(size_t position, Command& command) {
-  constexpr int kSocketNumber = 40;  // clear of those that wrapper scripts use
   Variables& variables = command.variables;
-  variables["PMI_FD"] = std::to_string(kSocketNumber);
+  variables["PMI_FD"] = std::to_string(kPmiSocket);
   variables["PMI_RANK"] = std::to_string(world_.local[position].rank);
   variables["PMI_SIZE"] = std::to_string(world_.size());
   if (registered_) {
@@ -48,7 +47,7 @@ Result<Descriptor> WireUp::connect(size_t position, Command& command) {
   }
   Connection& connection = connections_[position];
   return connection.open().and_then([&](Descriptor&& end) {
-    command.descriptors[kSocketNumber] = end.get();
+    command.descriptors[kPmiSocket] = end.get();
     return requests_.add(connection.descriptor(), position).map([&] { return std::move(end); });
   });
 }
@@ -111,6 +110,12 @@ void WireUp::check_not_alone(size_t position) {
 
 void WireUp::check_no_vain_wait() {
   if (pmi_.waits_in_vain(finished_.size())) report(Kind::kNoInit, world_.local[*first_out_].rank);
+}
+
+void WireUp::note_break(size_t position, AbortCause cause) {
+  const uint32_t rank = world_.local[position].rank;
+  if (cause == AbortCause::kLostLastMessage) return handle(Speaker::kPmix, LastMessageLost{rank});
+  aborts_.push_back({Kind::kDisconnected, rank, 1, current_time(), kAbortLag});
 }
 
 void WireUp::judge_doubts(Time now) {

@@ -11,6 +11,7 @@
 #include "launch/pmi/pmi_server.hpp"
 #include "launch/pmi/pmix_process.hpp"
 #include "launch/policy/group_lifecycle.hpp"
+#include "local/mpi_watch.hpp"
 #include "os/poll_set.hpp"
 #include "os/spawn.hpp"
 #include "wrapper/rank_outcome.hpp"
@@ -53,6 +54,8 @@ class WireUp {
   [[nodiscard]] MpiProgress progress(size_t position, bool afresh);
   // `how` is the kind of the rank's verdict.
   void note_exit(size_t position, Ending::Kind how);
+  // For a break that the rank has not told by PMI.
+  void note_break(size_t position, AbortCause cause);
   // Reports the aborts that it has held back for long enough, or `all` of them.
   void release_aborts(Time now, bool all);
   [[nodiscard]] Time next_release() const;

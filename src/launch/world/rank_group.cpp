@@ -83,6 +83,9 @@ void Crew::start(const World& world, const Descriptor& world_file, int last_stat
     present_->wire_up.on_pmi_init = std::bind_front(&Ranks::note_pmi, &present_->ranks);
     present_->wire_up.on_pmix_init = std::bind_front(&Ranks::note_pmix, &present_->ranks);
     present_->wire_up.time_of_abort = std::bind_front(&Ranks::time_of_abort, &present_->ranks);
+    present_->ranks.on_break = [this](size_t position, AbortCause cause) {
+      if (present_) present_->wire_up.note_break(position, cause);
+    };
     present_->wire_up.on_gathered = std::bind_front(&Keeper::gathered, keep_.get());
     return;
   }

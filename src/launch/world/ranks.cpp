@@ -135,6 +135,9 @@ void Ranks::hear_reports() {
     const Time sent = time_of(report, earliest, current_time());
     if (report.kind == Report::Kind::kProgress) {
       note_progress(report.value, sent);
+    } else if (const auto cause = static_cast<AbortCause>(report.value);
+               report.kind == Report::Kind::kAborts && cause != AbortCause::kProgram) {
+      if (!killing_) on_break(report.position, cause);
     } else {
       hear(ranks_[report.position], sender, report, sent, std::move(pidfd));
     }

@@ -8,6 +8,7 @@
 
 #include "launch/policy/options.hpp"
 #include "launch/stdio/output.hpp"
+#include "local/mpi_watch.hpp"
 #include "proctrack/linger.hpp"
 #include "proctrack/reaper.hpp"
 #include "proctrack/report_socket.hpp"
@@ -84,6 +85,8 @@ class Ranks {
   void note_pmix(size_t position);
   // When it called MPI_Abort; kNever if it has not said so.
   [[nodiscard]] Time time_of_abort(size_t position);
+  // Is told when one of a rank's MPI connections has broken.
+  std::function<void(size_t position, AbortCause cause)> on_break;
 
   void watch(Poller& poller);
   // Lets the warden go on if somebody has stopped it, and hears it.

@@ -39,3 +39,12 @@ def test_a_broken_connection_restarts_the_world_and_a_sound_end_does_not(start_w
     world.ranks(restarts=1)
     world.finish()
     assert world.errors.read_text().count("pset: restarting") == 1, world.errors.read_text()
+
+
+def test_a_world_ends_though_one_rank_lacks_the_preloaded_library(start_world, stack):
+    probe, settings = stack
+    script = '[ $PSET_WORLD_RANK = 5 ] && unset LD_PRELOAD; exec "$@"'
+    world = start_world(program=["sh", "-c", script, "sh", probe, "."], env=settings)
+    world.ranks()
+    world.finish()
+    assert "restarting" not in world.errors.read_text()

@@ -165,6 +165,35 @@ TEST_F(PmiServerTest, BothProtocolsShareValuesAndEachRankLeavesTheBarrierInItsOw
             v2("cmd=kvs-get-response;rc=0;found=TRUE;value=;;x=y;;;"));
 }
 
+class LastBarrierTest : public PmiServerTest {
+ protected:
+  // Both of this node's ranks say that they will wait, and so may the other node's rank.
+  void start(bool will_other_wait) {
+    for (const size_t position : {0, 1}) EXPECT_EQ(ask("cmd=pset_will_wait", position).reply, "");
+    EXPECT_FALSE(ask("cmd=barrier_in").event);
+    const std::string& part = parts_.emplace_back(
+        std::get<FenceEntered>(ask("cmd=barrier_in", 1).event.value_or(ProtocolEvent())).bytes);
+    server_.learn(part);
+    if (will_other_wait) server_.learn(std::string_view(part).substr(part.size() / 2));
+    EXPECT_EQ(server_.leave_barrier().size(), 2);
+  }
+
+  std::deque<std::string> parts_;
+};
+
+TEST_F(LastBarrierTest, IsUsedAndBreaksCountIfAllWillWait) {
+  start(true);
+  EXPECT_TRUE(ask("cmd=pset_peer_closed").event);
+  EXPECT_EQ(ask("cmd=pset_will_all_wait").reply, "cmd=pset_waiting rc=0\n");
+}
+
+TEST_F(LastBarrierTest, NeitherHoldsIfOneRankOfTheLatestProgramWouldNotCome) {
+  start(true);
+  start(false);
+  EXPECT_FALSE(ask("cmd=pset_peer_closed").event);
+  EXPECT_EQ(ask("cmd=pset_will_all_wait").reply, "cmd=pset_waiting rc=1\n");
+}
+
 TEST_F(PmiServerTest, ANodesValueWakesWhoWaitsForItAndStaysOnTheNode) {
   EXPECT_EQ(ask(v2("cmd=info-getnodeattr;key=k;wait=FALSE;"), 1).reply,
             v2("cmd=info-getnodeattr-response;rc=0;found=FALSE;"));
