@@ -18,6 +18,9 @@ The next survey adopts the folder by putting it first in the list that it gives 
 | What if the majority returns? | The next flush removes the folder before it writes | Leaving it to the pruning: under the manual's quota no flush would ever fit again |
 | How can a late removal not spoil an adoption? | Both first make `manifest.json`, which only one can. A job that adopts takes a new run, and pruning spares its own run's rescue folders | A name above all indexes, which nothing would prune for the whole run |
 
+At first every writer of a flush removed any rescue folder. Seed 236 of the simulation showed a slow writer, of the flush that the outage had cut short, removing a whole rescue.
+So each tar file's name has the last serial that its writer saw, and a flush removes only what was written before it began.
+
 ## What it does not do
 
 - `--flush-width` does not hold, since there is no queue without the log.

@@ -294,7 +294,7 @@ void make_room(Disk& disk, const WriteShare& task) {
   for (const std::string& folder : disk.list(".").value_or(Names())) {
     const std::optional<IndexName> name = parse_folder_name(folder);
     if (parse_rescue_folder(task.tenure.run, folder)) {
-      remove_rescued(disk, folder);
+      remove_rescued(disk, folder, own.value_or(IndexName()).serial);
     } else if (name && name < own && !lists(task.earlier.list, folder)) {
       leftovers.emplace(*name, folder);
     }

@@ -121,8 +121,8 @@ Result<Findings> rescue(Disk& disk, const Rescue& task, const WriteTar& write) {
   if (done) disk.refresh(folder);
   for (const auto& ranks : shares_of(task, covered_by(disk.list(folder).value_or(Names())))) {
     if (!done) break;
-    const std::string name =
-        fmt::format("{}-{}-{}.tar", ranks.front().rank, ranks.back().rank, task.word);
+    const std::string name = fmt::format("{}-{}-{}.{}.tar", ranks.front().rank, ranks.back().rank,
+                                         task.after.serial, task.word);
     done = write(folder, name, ranks)
                .and_then([&](const TarFile& file) {
                  return disk.publish(fmt::format("{}/{}.json", folder, name),
@@ -150,7 +150,12 @@ Result<std::optional<Flushed>> adopt_rescued(Disk& disk, const Findings& newest)
   return std::nullopt;
 }
 
-void remove_rescued(Disk& disk, const std::string& folder) {
+void remove_rescued(Disk& disk, const std::string& folder, uint64_t serial) {
+  const auto is_later = [&](const std::string& name) {
+    return std::strtoull(&name[name.rfind('-') + 1], nullptr, 10) >= serial;
+  };
+  const Result<Names> names = disk.list(folder);
+  if (!names || std::ranges::any_of(*names, is_later)) return;
   if (disk.publish(folder + "/" + kManifestName, kTombstone) == true) disk.remove(folder);
 }
 
