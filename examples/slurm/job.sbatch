@@ -149,7 +149,6 @@ follow() { # until the end or a stall, and retires the nodes that Slurm takes aw
 }
 
 give_back() { # the nodes. Only a script can give Slurm a status, so a success is requeued for that
-  touch "$shared/judged" || true
   if goes_again || [[ -e $shared/succeeded ]]; then requeue && return; fi
   ! look || scancel "$job" || true
 }
@@ -190,7 +189,7 @@ answer_shutdown() { # SIGKILL may be near, so it waits for no saved log: the nex
 
 is_writing_results() { timeout --foreground -s KILL 0.5 pset status --is ending 2>/dev/null; }
 
-ended_unseen() { # that earlier run, whose script was cut short; sets `end` and `status`
+ended_unseen() { # that earlier run, whose first node was taken away; sets `end` and `status`
   local shared=$1 PSET_DIR=$1 PSET_JOB
   read -r PSET_JOB <"$shared/name" && export PSET_JOB || return
   if end_in "$shared" && ! pset status --dir "$shared" --is ended-by-exits; then
@@ -207,7 +206,6 @@ ended_unseen() { # that earlier run, whose script was cut short; sets `end` and 
 
 requeue() { # Slurm would revive even a job that is being cancelled
   look || is_ending_for TimeLimit || was_set_down || return
-  touch "$shared/judged" || true
   scontrol requeue "$job"
 }
 
@@ -229,7 +227,7 @@ look() { # sets `nodes` and `ends_at` as Slurm has them now, if it answers; fail
 }
 
 was_set_down() { # the first node, alive. Slurm then kills the script, for a reason that 23.02 renamed
-  is_ending_for JobLaunchFailure RaisedSignal:9 && [[ $(scontrol show node "$home") == *" State=DOWN"* ]]
+  is_ending_for JobLaunchFailure RaisedSignal:9 && is_home_down
 }
 
 end_with_first_job() { # added nodes may be a majority, and go on with a job that Slurm has stopped
@@ -292,6 +290,8 @@ served_by() ( # not a node that an earlier job still has, where this one's daemo
 
 epilog() { # after the daemon, however that ends
   clean_up
+  # If this was the job's only node, Slurm requeues it whatever the script says.
+  if [[ $SLURMD_NODENAME == "$home" ]] && is_home_down; then touch "$shared/set-down"; fi
   # The first node's own daemon is killed first, and the job may yet end on the others.
   if is_keeper && [[ ! ${adding-} && $SLURMD_NODENAME != "$home" ]] && was_set_down; then give_up; fi
 }
@@ -371,6 +371,7 @@ goes_again() { ((status == 75)) && may_requeue && { [[ ${end-} ]] || ! was_ended
 is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
 is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
 is_ending_for() { [[ $(squeue --noheader --jobs "$job" --format %r) =~ ^($(IFS='|' && echo "$*")) ]]; }
+is_home_down() { [[ $(scontrol show node "$home") == *" State=DOWN"* ]]; }
 is_lost() { [[ $nodes ]] && ! grep -qxF "$1" <<<"$nodes"; }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
 is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link
@@ -433,13 +434,11 @@ after=()
 for ((earlier = 0; earlier < restarts; earlier++)); do
   folder=pset-$SLURM_JOB_ID.$earlier
   if cat "$folder/succeeded" 2>/dev/null; then exit 0; fi
-  if [[ -e $folder/shut-down || ! -e $folder/judged ]] && ended_unseen "$folder"; then
+  if [[ -e $folder/shut-down || -e $folder/set-down ]] && ended_unseen "$folder"; then
     echo "$end"
-    # Its user may requeue a job that has failed.
-    ((status == 0)) || { touch "$folder/judged" && rm -f "$folder/shut-down"; } || true
+    ((status == 0)) || rm -f "$folder"/{shut,set}-down || true # its user may requeue a job that has failed
     exit "$status"
   fi
-  touch "$folder/judged" 2>/dev/null || true
   [[ ! -e $folder/jobs ]] || cancel_added_jobs "$folder/jobs"
   [[ ! -e $folder/log ]] || after+=(--after "$folder") # its finished worlds don't run again
 done
@@ -506,7 +505,6 @@ flush_output() {
 }
 
 finish() {
-  touch "$shared/judged" || true
   flush_output
   [[ ! -e $shared/shut-down ]] || wait $answer || true # the status may be the shutdown's work
   if [[ ! ${adding-} ]] && goes_again; then requeue || true; fi
