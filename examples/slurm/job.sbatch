@@ -55,7 +55,7 @@ daemon() {
   has_disk || exit 2
   if [[ ${adding-} ]] && is_keeper; then retire_in_time & end_with_first_job & fi
   if [[ ! ${adding-} ]] && is_keeper; then mind_time_limit & fi
-  while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do :; done &
+  while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do save_ends || true; done &
   for _ in {1..5}; do # again, if a signal killed it
     psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
       --hosts-file "$first/hosts" --added-file "$shared/hosts" ${adding:+--reinstate} &&
@@ -308,6 +308,13 @@ save() {
   pset save-log --as "$SLURMD_NODENAME" "$@" "$shared" >/dev/null
 }
 
+save_ends() { # a power cut leaves no time to save the log, and finished worlds would run again
+  local now
+  now=$(timeout 10 pset worlds 2>/dev/null | awk '$2 == "finished" { ++count } END { print count }')
+  [[ $now && $now != "${finished-}" && ! ${adding-} ]] || return 0
+  shared=$shared/interim save && finished=$now
+}
+
 stands_in() { # one more node saves a log that has the end, in case no keeper's disk took that
   [[ ! -e $shared/stand-in && -e $PSET_DIR/_pset.ended ]] &&
     pset log --last 1 &>/dev/null && mkdir "$shared/stand-in" 2>/dev/null
@@ -440,7 +447,9 @@ for ((earlier = 0; earlier < restarts; earlier++)); do
     exit "$status"
   fi
   [[ ! -e $folder/jobs ]] || cancel_added_jobs "$folder/jobs"
-  [[ ! -e $folder/log ]] || after+=(--after "$folder") # its finished worlds don't run again
+  logs=("$folder") # a run that had no time to save its log may have left one on this node
+  [[ -e $folder/log ]] || logs=("$folder/local" "$folder/interim")
+  for log in "${logs[@]}"; do [[ ! -O $log/log ]] || after+=(--after "$log"); done
 done
 run=$SLURM_JOB_ID.$restarts
 export PSET_JOB PSET_DIR shared=$PWD/pset-$run first=$PWD/pset-$run keepers errors=errors

@@ -42,11 +42,12 @@ std::set<std::string> names_of_worlds(const Layout& layout) {
   return names;
 }
 
-// Returns why the log may lack something that its node knew, if it may.
+// Returns what is wrong with the log, if it is damaged.
 std::optional<std::string> read_run(JobLog log, Heritage& heritage) {
   const Layout layout = JobLog::layout_in(*log.entry(Index(1)));
   for (const InheritedWorld& world : layout.inherited) heritage.try_emplace(world.terms.set, world);
   const std::set<std::string> declared = names_of_worlds(layout);
+  const bool is_damaged = log.is_damaged();
   Replay replay(std::move(log));
   replay.run([](const Event& /*event*/) {});
   for (const auto& [name, record] : replay.directory().worlds()) {
@@ -60,7 +61,7 @@ std::optional<std::string> read_run(JobLog log, Heritage& heritage) {
     world.has_finished = end && end->status == 0 && (world.was_started || !record.terms.service);
     if (record.flush.run != 0) world.has_flushed = !record.flush.list.empty();
   }
-  return replay.lacks_entries() ? std::optional(replay.gap()) : std::nullopt;
+  return is_damaged ? std::optional(replay.gap()) : std::nullopt;
 }
 
 // Each run's log has all that the run inherited, so it makes up for the damaged ones before it.
@@ -74,7 +75,7 @@ Heritage read_runs(const std::vector<std::string>& dirs, bool needs_ends) {
         progress(fmt::format("the run in {} never began", dir));
         continue;
       }
-      if (needs_ends && &dir == &dirs.back() && !log->gap().empty() && !log->lacks_entries())
+      if (needs_ends && &dir == &dirs.back() && !log->gap().empty() && !log->is_damaged())
         progress(fmt::format("{}: {}; a world whose end it lacks runs again", dir, log->gap()));
       trouble = read_run(*std::move(log), heritage);
     } catch (const Failure& failure) {
