@@ -27,3 +27,20 @@ A started service that had ended with 0 counts as finished. Running it again, as
 
 0.7.0 ran the worlds again, since "that costs only time". It also costs their results. The last log must now be readable, and it makes up for all earlier ones.
 A log without an end is normal after a power cut, so that gives only a warning.
+A sound copy can also look cut short, if its last record is long. The first draft refused those, and so refused the saved log of a run that had never begun. Only damage is refused now.
+
+## Labels in the folder
+
+The array index and the parameter are files of their own, and not keys of the index. A file is linked only if it is missing, so of two members that start at once exactly one wins.
+Removing the file is then also the way out for a parameter that was changed on purpose. A digest of the arguments would miss a seed that a wrapper takes from the array's index, and would refuse a chain whose end date changes.
+
+## Which folder is the job's
+
+| Option | Why not |
+| --- | --- |
+| Compare only the worlds' own choices | The first world to choose has nothing to compare with, and it may be on the wrong node. |
+| Each launcher leaves a file in the folder, and worlds count them | That is thousands of files for each job, which somebody must remove. |
+| One lasting mark in the folder, which each launcher reports to the log | Taken. It rides on the launcher's report of its stake. |
+
+A tie goes to the older mark. Launchers without `--flush`, or with a folder that hangs, never vote. So a world waits at most 30 s for a verdict, and then trusts its own folder as before.
+A private copy of the whole folder has the same mark, and is not told apart.

@@ -18,7 +18,17 @@ flush_news::World news_of(const WorldRecord& record, const Node& node) {
                          (!set || set->members.size() == 0 || set->members.vacancies() > 0),
           .has_ended = record.end.has_value(),
           .committed = record.in_memory ? record.in_memory->id : CheckpointId(),
-          .flush = record.flush.excerpt_for(node.self().value_or(NodeId()))};
+          .flush = record.flush.excerpt_for(node.self().value_or(NodeId())),
+          .parameter = record.flush.run == 0 ? record.terms.parameter : ""};
+}
+
+// Until the layout's sets are all made, any node may yet bring a launcher.
+FolderVerdict verdict_on_folder(const Node& node) {
+  const Directory& directory = node.directory();
+  const JobStatus& status = directory.job_status();
+  const Bitmap absent =
+      directory.layout().sets.empty() ? Bitmap() : node.roster().voters() - status.awaited();
+  return status.folders().verdict(node.self().value_or(NodeId()), status.awaited(), absent.count());
 }
 
 flush_news::Job news_of_job(Time now, const Node& node) {
@@ -28,7 +38,8 @@ flush_news::Job news_of_job(Time now, const Node& node) {
           .has_ended = node.directory().ended().has_value(),
           .is_concluded = node.directory().concluded().has_value(),
           .ends_at = node.settings().ends_at,
-          .answering = node.roster().voters() - node.status(now).late};
+          .answering = node.roster().voters() - node.status(now).late,
+          .folder = verdict_on_folder(node)};
 }
 
 }  // namespace

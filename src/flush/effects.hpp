@@ -4,6 +4,7 @@
 
 #include "base/bitmap.hpp"
 #include "directory/flush_state.hpp"
+#include "directory/folder_votes.hpp"
 #include "flush/settings.hpp"
 #include "flush/tasks.hpp"
 
@@ -22,6 +23,8 @@ struct Facts {
   Bitmap answering;                   // the nodes that the coordinator hears
   CheckpointId committed;             // the last, even if it has been lost since
   std::optional<Duration> time_left;  // of the allocation, if that is known; negative after its end
+  FolderVerdict folder = FolderVerdict::kShared;
+  std::string parameter;  // of the world, until it has first resumed
 };
 
 struct Submit {

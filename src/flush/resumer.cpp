@@ -47,16 +47,21 @@ std::vector<Effect> Resumer::step(const Facts& facts) {
 
 void Resumer::choose(const Facts& facts) {
   const uint64_t serial = facts.log.serial;
+  start_.origin.parameter = facts.parameter;
   const auto found = run(facts, {Stage::kSurveying, serial},
                          Survey{{facts.job, facts.log.run},
                                 {facts.log.run, start_.world, serial + 1},
-                                facts.log.has_skipped});
+                                facts.log.has_skipped,
+                                start_.origin});
   if (!found) return;
   if (!*found) {
     return end_job(found->error().status == kOvertaken ? kResultsLost : kFailure,
                    explain(found->error(), facts, options_));
   }
   const Findings& newest = **found;
+  if (!sees_shared_folder(facts, !newest.list.empty())) return;
+  if (!newest.refusal.empty())
+    return end_job(kBadInput, explain({kMisfit, newest.refusal}, facts, options_));
   FlushTerms terms = options_.terms;
   terms.is_keep_strict = true;
   const bool tries_earlier = start_.is_last_chance && !newest.list.empty() &&
@@ -64,6 +69,25 @@ void Resumer::choose(const Facts& facts) {
   effects_.emplace_back(
       Submit{{serial, ResumeChosen{start_.world, terms, newest.run, newest.index, newest.checksum,
                                    newest.list, tries_earlier}}});
+}
+
+// Once the job has a run in the folder, the survey itself finds whether this node sees that.
+bool Resumer::sees_shared_folder(const Facts& facts, bool has_checkpoints) {
+  if (facts.log.run != 0 || facts.folder == FolderVerdict::kShared) return true;
+  if (facts.folder == FolderVerdict::kOpen) {
+    awaits_vote_since_ = awaits_vote_since_.value_or(facts.now);
+    return has_checkpoints || facts.now - *awaits_vote_since_ >= kLongestVote;
+  }
+  const std::string why = explain(
+      {PSET_SYSTEM_ERROR, "it is not the folder that most nodes see; all nodes must share it"},
+      facts, options_);
+  if (must_stay_) {
+    end_job(kFailure, "the world can't start from " + why);
+  } else {
+    complain(why);
+    give_way(facts, why);
+  }
+  return false;
 }
 
 void Resumer::follow(const Facts& facts, const Resume& resume) {

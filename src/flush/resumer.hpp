@@ -17,6 +17,7 @@ struct Start {
   uint32_t size = 0;
   std::vector<uint32_t> ranks;  // of this node, rising
   bool is_last_chance = false;  // one more crash would end the job
+  Origin origin;
 };
 
 class Resumer {
@@ -26,6 +27,9 @@ class Resumer {
   static constexpr Duration kPatience = std::chrono::seconds(3);
   // A checkpoint whose files give errors for so long, while the index can be read, is passed over.
   static constexpr Duration kLongestUnreadable = std::chrono::seconds(30);
+
+  // A world that finds no checkpoint waits so long to hear whether most nodes see its folder.
+  static constexpr Duration kLongestVote = std::chrono::seconds(30);
 
   Resumer(Options options, Start start) : options_(std::move(options)), start_(std::move(start)) {}
 
@@ -51,6 +55,7 @@ class Resumer {
 
   [[nodiscard]] bool is_root() const { return start_.ranks.at(0) == 0; }
   void choose(const Facts& facts);
+  [[nodiscard]] bool sees_shared_folder(const Facts& facts, bool has_checkpoints);
   void follow(const Facts& facts, const Resume& resume);
   void read(const Facts& facts, const Resume& resume);
   void judge_alone(const Facts& facts, const Resume& resume, const Error& error);
@@ -76,6 +81,7 @@ class Resumer {
   std::optional<uint64_t> outdated_;  // the serial of a choice that must be made again
   std::string told_damage_;
   std::optional<Duration> troubled_since_;
+  std::optional<Duration> awaits_vote_since_;
   std::optional<Duration> unreadable_since_;  // in this step
   Duration retry_at_{};
   Duration give_way_at_{};

@@ -57,6 +57,7 @@ void Service::hold(const keep::Part& part) {
 Result<std::optional<int64_t>> Service::restore(const Restart& restart, const Patience& patience) {
   Start start{restart.world, restart.size, {}, restart.is_last_chance};
   for (const auto& [rank, role] : restart.roles) start.ranks.push_back(rank);
+  start.origin = settings_.origin_of(std::filesystem::path(settings_.options.folder).filename());
   Options options = settings_.options;
   options.terms.max_rejections = restart.max_rejections;
   const auto own = std::make_shared<Resuming>(Resuming{restart, {options, start}});
@@ -242,7 +243,9 @@ void Service::step(const LogWatch::Look& look, Duration elapsed) {
             .lacks_ranks = world.lacks_ranks,
             .answering = job.answering,
             .committed = world.committed,
-            .time_left = time_left_until(job.ends_at)};
+            .time_left = time_left_until(job.ends_at),
+            .folder = job.folder,
+            .parameter = world.parameter};
   launcher_.is_resuming = served_ && served_->resumer.needs_flush();
   outage_ = {};
   carry_out(rescuer_.stop(), rescuing_, rescuer_);

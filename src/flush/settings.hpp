@@ -2,8 +2,10 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "directory/flush_note.hpp"
+#include "flush/origin.hpp"
 
 namespace pset::flush {
 
@@ -20,6 +22,8 @@ struct Settings {
   std::filesystem::path dir;          // the daemon's
   std::filesystem::path helper;       // the program pset-flush
   std::vector<std::string> programs;  // by keep::Role::program, the sets that --program names
+  // By the world's name. Its parameter comes from the log.
+  std::function<Origin(const std::string&)> origin_of;
 };
 
 }  // namespace pset::flush

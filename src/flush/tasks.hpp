@@ -3,6 +3,7 @@
 
 #include "directory/request.hpp"
 #include "flush/format.hpp"
+#include "flush/origin.hpp"
 
 namespace pset::flush {
 
@@ -19,8 +20,12 @@ struct Survey {
   Tenure tenure;
   IndexName next;            // that the job's next index would have in its present run
   bool has_skipped = false;  // its versions, since it took that run
-  PSET_FIELDS(tenure, next, has_skipped)
+  Origin origin;             // checked only while the job has no run
+  PSET_FIELDS(tenure, next, has_skipped, origin)
 };
+
+// Finds the mark of the folder of all worlds, which is this task's folder.
+struct Mark {};
 
 // One rank's files in a folder of their own.
 struct RankFolder {
@@ -132,7 +137,7 @@ struct Pack {
 };
 
 using Task = std::variant<Survey, Restore, Adopt, WriteShare, CommitFlush, Prune, Discard, Inspect,
-                          RejectOnDisk, Unpack, Pack, Relist, Rescue>;
+                          RejectOnDisk, Unpack, Pack, Relist, Rescue, Mark>;
 
 // What a task has found or made. Each fills in only what bears on it.
 struct Findings {
@@ -142,7 +147,9 @@ struct Findings {
   uint64_t run = 0;
   TarFile file;
   std::vector<std::string> damage;  // for each of the list; empty if it is sound
-  PSET_FIELDS(index, checksum, list, run, file, damage)
+  std::string refusal;              // as check_origin() gives it
+  std::string mark;
+  PSET_FIELDS(index, checksum, list, run, file, damage, refusal, mark)
 };
 
 // The helper reads an Order from its standard input. To its standard output it writes a zero byte

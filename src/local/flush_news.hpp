@@ -6,6 +6,7 @@
 
 #include "base/bitmap.hpp"
 #include "directory/flush_state.hpp"
+#include "directory/folder_votes.hpp"
 
 namespace pset::flush_news {
 
@@ -29,7 +30,8 @@ struct World {
   bool has_ended = false;
   CheckpointId committed;  // the last, even if it has been lost since
   FlushState flush;        // as FlushState::excerpt_for() gives it
-  PSET_FIELDS(changed_at, set, runs, lacks_ranks, has_ended, committed, flush)
+  std::string parameter;   // only until the world has first resumed
+  PSET_FIELDS(changed_at, set, runs, lacks_ranks, has_ended, committed, flush, parameter)
 };
 
 struct Job {
@@ -38,9 +40,10 @@ struct Job {
   bool in_touch = false;
   bool has_ended = false;
   bool is_concluded = false;
-  int64_t ends_at = 0;  // as in Settings
-  Bitmap answering;     // the nodes that are neither late nor retired
-  PSET_FIELDS(id, self, in_touch, has_ended, is_concluded, ends_at, answering)
+  int64_t ends_at = 0;                          // as in Settings
+  Bitmap answering;                             // the nodes that are neither late nor retired
+  FolderVerdict folder = FolderVerdict::kOpen;  // on this node's
+  PSET_FIELDS(id, self, in_touch, has_ended, is_concluded, ends_at, answering, folder)
 };
 
 struct Answer {

@@ -144,7 +144,7 @@ int launch(const Context& context, const LaunchOptions& options) {
     plan.keep = {flags.keep_bytes, context.dir,
                  must(find_job_note(context.dir).and_then(launch::identity_in)), status.host.rack};
   }
-  plan.flush = flags.flush.settings(plan);
+  plan.flush = flags.flush.settings(plan, layout);
   plan.first_rank = options.first_rank ? *options.first_rank
                                        : agree_on_first_rank(context.dir, status, plan.slots,
                                                              layout, options.patience);

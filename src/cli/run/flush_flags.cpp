@@ -1,10 +1,47 @@
 #include "cli/run/flush_flags.hpp"
 
 #include "base/duration.hpp"
+#include "base/lists.hpp"
 #include "cli/commands.hpp"
 #include "cli/run/child.hpp"
+#include "directory/inheritance.hpp"
+#include "directory/limits.hpp"
 
 namespace pset::cli {
+namespace {
+
+// The first is the user's own word. The others are Slurm's, PBS's and LSF's.
+std::string array_index() {
+  for (const char* name : {"PSET_ARRAY_INDEX", "SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX"}) {
+    if (const char* index = std::getenv(name)) return index;
+  }
+  const char* index = std::getenv("LSB_JOBINDEX");
+  return index == nullptr || index == std::string_view("0") ? "" : index;
+}
+
+std::vector<std::string> other_names_of(const WorldTerms& terms) {
+  std::vector<std::string> names;
+  if (!terms.copy) return names;
+  for (size_t digits = 2; digits <= std::to_string(kMaxSets).size(); ++digits) {
+    std::string name = fmt::format("{}.{:0{}}", terms.group, *terms.copy, digits);
+    if (name != terms.set) add_once(names, name);
+  }
+  return names;
+}
+
+std::function<flush::Origin(const std::string&)> origins_in(const Layout& whole) {
+  return [layout = std::make_shared<const Layout>(whole),
+          index = array_index()](const std::string& name) {
+    const InheritedWorld* earlier = find_inherited(*layout, name);
+    flush::Origin origin{.array_index = index,
+                         .has_flushed = earlier != nullptr && earlier->has_flushed};
+    const auto terms = std::ranges::find(layout->worlds, name, &WorldTerms::set);
+    if (terms != layout->worlds.end()) origin.other_names = other_names_of(*terms);
+    return origin;
+  };
+}
+
+}  // namespace
 
 std::vector<CLI::Option*> FlushFlags::add_to(CLI::App& app) {
   const auto is_positive = [](const std::string& text) {
@@ -41,11 +78,13 @@ std::vector<std::string> FlushFlags::words() const {
           "--flush-limit=" + format_duration(options.limit)};
 }
 
-std::optional<flush::Settings> FlushFlags::settings(const launch::Plan& plan) const {
+std::optional<flush::Settings> FlushFlags::settings(const launch::Plan& plan,
+                                                    const Layout& layout) const {
   if (folder.empty()) return std::nullopt;
   flush::Settings settings{options, plan.dir, flush_helper()};
   settings.options.folder = absolute_folder(folder);
   for (const launch::Program& program : plan.programs) settings.programs.push_back(program.set);
+  settings.origin_of = origins_in(layout);
   return settings;
 }
 

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "directory/layout.hpp"
 #include "launch/policy/options.hpp"
 
 namespace pset::cli {
@@ -16,7 +17,8 @@ struct FlushFlags {
   // The same flags as words, for `pset launch`.
   [[nodiscard]] std::vector<std::string> words() const;
   // Nothing without --flush.
-  [[nodiscard]] std::optional<flush::Settings> settings(const launch::Plan& plan) const;
+  [[nodiscard]] std::optional<flush::Settings> settings(const launch::Plan& plan,
+                                                        const Layout& layout) const;
 };
 
 // As the helper needs it. It looks at no file, since the path may be on a mount that hangs.

@@ -109,11 +109,12 @@ void check_program_names(const std::vector<launch::Program>& programs, const Lay
   known.erase("");
   for (const launch::Program& program : programs) {
     if (program.set.empty() || known.contains(program.set)) continue;
-    throw Failure(PSET_BAD_ARGUMENT,
-                  "--program: {}. If only pset start uses that name, put programs = [{:?}] at the "
-                  "top of the layout",
-                  unknown_name("set or program", program.set, std::vector(known.begin(), known.end())).what(),
-                  program.set);
+    throw Failure(
+        PSET_BAD_ARGUMENT,
+        "--program: {}. If only pset start uses that name, put programs = [{:?}] at the "
+        "top of the layout",
+        unknown_name("set or program", program.set, std::vector(known.begin(), known.end())).what(),
+        program.set);
   }
 }
 

@@ -68,11 +68,26 @@ Result<Findings> discard(PosixDisk& disk, const Discard& task) {
   return Findings();
 }
 
-// Only a job's first survey and a pack make DIR and DIR/WORLD. DIR's parent must exist, since it
+Result<Findings> first_survey(PosixDisk& disk, const Order& order, const Survey& task) {
+  const OutputFolder all =
+      OutputFolder::open_to_read(fs::path(order.folder).parent_path()).value_or(OutputFolder());
+  PosixDisk above(all, disk.progress());
+  const Result<std::string> refusal =
+      disk.prepare().and_then([&] { return check_origin(disk, above, task.origin); });
+  if (!refusal) return tl::unexpected(refusal.error());
+  return refusal->empty() ? survey(disk, task) : Findings{.refusal = *refusal};
+}
+
+// Only a mark, a job's first survey and a pack make folders. DIR's parent must exist, since it
 // may be a mount that is missing. Other tasks find nothing in a missing folder, and say what they
 // lack.
 Result<OutputFolder> open_folder(const Order& order) {
   const fs::path name = order.folder;
+  // DIR may be another user's, and its mark is no result.
+  if (std::holds_alternative<Mark>(order.task))
+    return make_synced_folder(name, 0755).and_then([&] {
+      return OutputFolder::open_to_read(name);
+    });
   const auto* survey = std::get_if<Survey>(&order.task);
   const bool is_first = survey != nullptr && survey->tenure.run == 0;
   const bool only_reads =
@@ -104,9 +119,12 @@ Result<Findings> carry_out(const Order& order, const Progress& progress) {
   PosixDisk disk(*folder, progress);
   const Result<Findings> found = std::visit(
       Overloaded{[&](const Survey& task) {
-                   return (task.tenure.run == 0 ? disk.prepare() : Result<>()).and_then([&] {
-                     return survey(disk, task);
-                   });
+                   if (task.tenure.run == 0) return first_survey(disk, order, task);
+                   return survey(disk, task);
+                 },
+                 [&](const Mark& /*task*/) {
+                   return mark_of(disk).map(
+                       [](const std::string& mark) { return Findings{.mark = mark}; });
                  },
                  [&](const Restore& task) { return restore(disk, task); },
                  [&](const Adopt& task) { return adopt(disk, task); },

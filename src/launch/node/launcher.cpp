@@ -10,6 +10,7 @@
 #include "launch/membership/quorum_watch.hpp"
 #include "launch/node/dead_port_report.hpp"
 #include "launch/node/final_status.hpp"
+#include "launch/node/folder_report.hpp"
 #include "launch/node/node_exit.hpp"
 #include "launch/node/setup.hpp"
 #include "launch/node/world_runners.hpp"
@@ -119,6 +120,7 @@ class Launcher {
   }
 
   void serve_node(bool held) {
+    folder_report_.serve(current_time());
     job_.note_hold(held);
     job_.acknowledge();
     job_.serve(current_time());
@@ -214,6 +216,7 @@ class Launcher {
       poller.add(interfaces_.descriptor(), [] {});
       poller.add(fence_command_.descriptor(), [] {});
       poller.add(job_.descriptor(), [] {});
+      folder_report_.watch(poller);
     }
     bystander_.watch(poller);
     poller.add(signals_.get(), [this] { take_signals(); });
@@ -240,6 +243,7 @@ class Launcher {
   Interfaces interfaces_;
   PortWatch ports_;
   DeadPortReport port_report_{plan_, output_};
+  FolderReport folder_report_{plan_, supervision_};
   Bystander bystander_;
   JobObserver job_{plan_, events_};
   SlotPool pool_{plan_, job_};

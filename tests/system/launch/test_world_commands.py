@@ -252,7 +252,8 @@ def test_a_damaged_log_of_the_last_run_is_refused(start):
 
     refused = start(members(3), "--after", damaged, running=[])
     assert refused.status() == 2 and "can't tell which worlds" in refused.errors()
-    changed = start(members(3, keys='parameter = "other"'), "--after", first.cluster.dir, running=[])
+    other = members(3, keys='parameter = "other"')
+    changed = start(other, "--after", first.cluster.dir, running=[])
     assert changed.status() == 2 and "m.00 has finished with the parameter" in changed.errors()
     second = start(members(3), "--after", damaged, "--after", first.cluster.dir, running=THREE[1:])
     assert second.column("state") == ["finished", "running", "running"]
