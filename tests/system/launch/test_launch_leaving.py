@@ -176,11 +176,14 @@ def test_a_signal_to_one_launcher_lets_the_world_commit_and_go_on_with_a_spare(m
 
 
 def test_pset_end_gives_no_0_for_ranks_that_a_finished_launchers_signal_has_stopped(make_cluster):
-    """Rank 0's launcher has no rank left, and passes its signal on since it watches for hangs."""
+    """Rank 0's launcher has no rank left, and passes its signal on since it has an open seal."""
     nodes = Nodes(make_cluster(), 2).begin()
-    nodes.launch_all("--grace=10m", "--progress-limit=1h", sys.executable, "-uc", """if True:
+    nodes.launch_all("--grace=10m", "--keep=64K", sys.executable, "-uc", f"""if True:
         import os, signal, pset
-        if os.environ["PSET_WORLD_RANK"] == "1":
+        if os.environ["PSET_WORLD_RANK"] == "0":
+            open(os.environ["PSET_KEEP"] + "/next/state", "w").close()
+            os.execl("{BIN}/pset", "pset", "keep", "1")
+        else:
             signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
             me = pset.attach(role=pset.Role.OBSERVER)
             print("began")
