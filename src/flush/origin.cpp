@@ -84,7 +84,7 @@ Result<std::string> mark_of(Disk& above) {
   const std::string fresh = fmt::format("{:016x}{}", now.count(), random_word());
   Result<std::string> mark = label(above, kMarkName, fresh);
   const bool is_malformed =
-      mark && (mark->size() != kMarkBytes ||
+      mark && (mark->size() > kMarkBytes ||
                mark->find_first_not_of("0123456789abcdef") != std::string::npos);
   if (is_malformed) return fail(kDamaged, "{} is malformed", kMarkName);
   return mark;
