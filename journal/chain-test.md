@@ -64,6 +64,7 @@ These runs were of the commit "Log a warning or a 75 when it happens, and end wa
 | --- | --- |
 | 13 of the seeds above, without 253 | 12 passed. Seed 370 had no final status 3 s after its launchers had left, and the test then gave up. It now waits for that status, and asks the log as the Slurm script does. That seed then passed twice. Why the status was late is not known. |
 | The unused seeds 3001 to 3040 | All passed. |
+| The unused seeds 3041 to 3072 | 29 passed, and one was cut off by the run's time limit. In seed 3061, ranks with the MPI library waited in `exit(75)` for one that hung, so nothing asked for a requeue. In seed 3072, a warning came just after a world had lost its only node, and its next ranks never got it. Neither was repeated. |
 | Six seeds under `--slurm` | Seeds 9, 370 and 3002 passed. Seeds 7, 3001 and 3003 ran a finished member again after a power cut, since the script had saved no log. |
 | Four ensembles whose first job ran on 0.7.0 | Two passed. The other two took over 15 s to resume while six Slurm clusters started on the same cores, and the test gave up. Both passed afterwards. |
 
