@@ -3,14 +3,16 @@
 namespace pset {
 namespace {
 
-// The first member's node. One that has come back unfenced fences itself only if no other is there.
+// The first member's node that has a command. One that is unfenced fences itself only if no other
+// is there.
 std::optional<NodeId> find_fencer(const Directory& directory, const std::string& name) {
   const SetPointer set = directory.view().find(name);
   std::optional<NodeId> unfenced;
   for (uint32_t rank = 0; set && rank < set->members.size(); ++rank) {
     const std::optional<ProcessRecord> member = directory.process(set->members.at(rank));
     if (!member || !directory.processes().is_live(set->members.at(rank))) continue;
-    if (!directory.unfenced().nodes().test(member->node)) return member->node;
+    if (!directory.unfenced().fencers().test(member->node)) continue;
+    if (!directory.unfenced().find(member->node)) return member->node;
     if (!unfenced) unfenced = member->node;
   }
   return unfenced;
@@ -21,7 +23,7 @@ std::optional<NodeId> find_fencer_among_worlds(const Directory& directory) {
   std::optional<NodeId> unfenced;
   for (const auto& [name, record] : directory.worlds()) {
     const std::optional<NodeId> found = record.end ? std::nullopt : find_fencer(directory, name);
-    if (found && !directory.unfenced().nodes().test(*found)) return found;
+    if (found && !directory.unfenced().find(*found)) return found;
     if (!unfenced) unfenced = found;
   }
   return unfenced;
@@ -31,16 +33,17 @@ std::optional<NodeId> find_fencer_among_worlds(const Directory& directory) {
 
 supervision::FenceDuty fence_duty(const Node& node, const std::string& set) {
   const Directory& directory = node.directory();
-  if (set.empty() || directory.unfenced().nodes().empty() || directory.ended()) return {};
+  const std::optional<NodeId> self = node.self();
+  if (set.empty() || !self || directory.unfenced().empty() || directory.ended()) return {};
+  supervision::FenceDuty duty{.own = directory.unfenced().find(*self)};
   const std::optional<NodeId> fencer = directory.declares_worlds()
                                            ? find_fencer_among_worlds(directory)
                                            : find_fencer(directory, set);
-  if (!fencer || fencer != node.self()) return {};
-  supervision::FenceDuty duty{.due = directory.unfenced().due()};
-  duty.due.nodes.for_each([&](NodeId seat) {
-    const std::string& name = node.roster().host(seat).name;
-    duty.hosts.push_back(name.substr(0, name.find(':')));
-  });
+  if (fencer != self) return duty;
+  for (const UnfencedNode& unfenced : directory.unfenced().all()) {
+    const std::string& name = node.roster().host(unfenced.node).name;
+    duty.hosts.push_back({name.substr(0, name.find(':')), unfenced});
+  }
   return duty;
 }
 

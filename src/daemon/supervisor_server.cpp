@@ -186,6 +186,8 @@ Supervision SupervisorServer::sum_up(Time now, NodeId self) const {
     if (!connection.report) continue;
     const Report& report = *connection.report;
     Stake stake = report.stake;
+    if (!report.fenced_set.empty()) summary.fences = true;
+    if (stake == Stake::kMembers && !summary.fences) summary.fences = false;
     // A launcher that was replaced while it was frozen would hold up the status for ever. But
     // one without members may hold the last checkpoint.
     if (stake == Stake::kMembers) {
@@ -255,7 +257,8 @@ bool SupervisorServer::is_logged(const Supervision& summary, NodeId self) const 
          !summary.loss && summary.exits.empty() &&
          summary.only_flushes == status.flushing().test(self) &&
          (!summary.only_serves || status.serving().test(self)) && summary.lost_outputs.empty() &&
-         !summary.folder_mark;
+         !summary.folder_mark &&
+         (!summary.fences || *summary.fences == node_.directory().unfenced().fencers().test(self));
 }
 
 bool SupervisorServer::submit(Time now, Supervision summary) {

@@ -128,10 +128,12 @@ struct Disbanded {
 struct Ousted {
   Bitmap nodes;
   Duration lease_left{};  // with its margin, when the entry was made
+  // Those of them that must surrender or be fenced. Before log format 9 it is missing, for all.
+  std::optional<Bitmap> to_fence;
   [[nodiscard]] bool valid() const {
     return lease_left >= Duration() && lease_left <= std::chrono::years(1);
   }
-  PSET_FIELDS(nodes, lease_left)
+  PSET_FIELDS(nodes, lease_left, to_fence)
 };
 
 // The waits of all earlier Ousted have ended, which may be sooner than they said. For readers.

@@ -4,7 +4,7 @@ namespace pset {
 
 void JobStatus::apply(const StatusChange& change) {
   if (change.stake) {
-    const auto& [node, stake, only_flushes, only_serves, folder_mark] = *change.stake;
+    const auto& [node, stake, only_flushes, only_serves, folder_mark, fences] = *change.stake;
     stake != Stake::kNone ? awaited_.set(node) : awaited_.clear(node);
     stake == Stake::kResults ? with_results_.set(node) : with_results_.clear(node);
     only_flushes ? flushing_.set(node) : flushing_.clear(node);

@@ -24,8 +24,9 @@ struct NodeStake {
   bool only_flushes = false;               // as in Supervision
   bool only_serves = false;                // as in Supervision
   std::optional<std::string> folder_mark;  // as in Supervision
+  std::optional<bool> fences;              // as in Supervision
   [[nodiscard]] bool valid() const { return node.value < kMaxNodes; }
-  PSET_FIELDS(node, stake, only_flushes, only_serves, folder_mark)
+  PSET_FIELDS(node, stake, only_flushes, only_serves, folder_mark, fences)
 };
 
 // The caller of pset_end.

@@ -138,8 +138,9 @@ struct Supervision {
   bool only_serves = false;   // the job has ended, and the node's only ranks are those of services
   std::vector<std::string> lost_outputs;   // the declared worlds whose output the node has lost
   std::optional<std::string> folder_mark;  // see folder_votes.hpp
+  std::optional<bool> fences;  // whether the node's launcher has a --fence-command, if one is there
   PSET_FIELDS(stake, died, loss, exits, finished, only_flushes, only_serves, lost_outputs,
-              folder_mark)
+              folder_mark, fences)
 };
 
 // Stops or resumes evictions for silence.
@@ -263,8 +264,9 @@ struct Surrender {
 struct NodesFenced {
   Bitmap nodes;
   Index through;
+  bool by_itself = false;  // no command has run: the node's own launcher has found those ranks gone
   bool operator==(const NodesFenced&) const = default;
-  PSET_FIELDS(nodes, through)
+  PSET_FIELDS(nodes, through, by_itself)
 };
 
 // How many slots the launcher of the request's node has, so that later nodes can number theirs.

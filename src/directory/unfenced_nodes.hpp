@@ -1,8 +1,9 @@
-// The lost nodes whose ranks may still write to shared files, by the log. `pset launch
+// The nodes whose old ranks may still write to shared files, by the log. `pset launch
 // --fence-command` makes new ranks wait until there is none.
 //
-// A node is *unfenced* once an entry has ousted its ranks and the job has given up on the node,
-// until either its launcher reports those ranks gone or a fence command has succeeded for it.
+// A node is *unfenced* once an entry has ousted its ranks in a job that has such a command. It
+// stays so until its launcher reports those ranks gone, it reboots, or the command has succeeded
+// for it.
 #pragma once
 
 #include <map>
@@ -11,32 +12,44 @@
 
 namespace pset {
 
+struct UnfencedNode {
+  NodeId node;
+  Index first;  // the entries that have ousted ranks which may still be there lie in this range
+  Index last;
+  bool is_lost = false;  // the job has given the node up, so no report is to be waited for
+  PSET_FIELDS(node, first, last, is_lost)
+};
+
 class UnfencedNodes {
  public:
   // Call it before the change's departures.
   void apply(Index index, const Change& change);
   void note_departure(NodeId node, Cause cause);
 
-  [[nodiscard]] const Bitmap& nodes() const { return lost_; }
-  // What to log once a command that starts now has fenced all of them.
-  [[nodiscard]] NodesFenced due() const;
+  [[nodiscard]] bool empty() const { return oustings_.empty(); }
+  [[nodiscard]] std::optional<UnfencedNode> find(NodeId node) const;
+  [[nodiscard]] std::vector<UnfencedNode> all() const;
+  // The nodes whose last launcher had a --fence-command.
+  [[nodiscard]] const Bitmap& fencers() const { return fencers_; }
 
  private:
-  // The entries that have ousted ranks which may still be there lie in this range.
+  // As in UnfencedNode.
   struct Oustings {
     Index first;
     Index last;
     PSET_ALL_FIELDS(first, last)
   };
 
+  void note_launcher(NodeId node, bool fences);
   // The ranks that the entries after `after` and up to `through` have ousted can write no more.
   void settle(NodeId node, Index after, Index through);
 
   std::map<NodeId, Oustings> oustings_;
   Bitmap lost_;  // of those nodes
+  Bitmap fencers_;
 
  public:
-  PSET_ALL_FIELDS(oustings_, lost_)
+  PSET_ALL_FIELDS(oustings_, lost_, fencers_)
 };
 
 }  // namespace pset

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "directory/unfenced_nodes.hpp"
 #include "directory/world_state.hpp"
 #include "directory/world_terms.hpp"
 #include "local/ring.hpp"
@@ -68,12 +69,17 @@ struct Report {
               only_flushes, only_serves, lost_outputs, folder_mark)
 };
 
-// The unfenced nodes, for the one launcher that is to run its --fence-command. Empty for all
-// others.
+// What the unfenced nodes mean for a launcher that has a --fence-command.
 struct FenceDuty {
-  NodesFenced due;
-  std::vector<std::string> hosts;  // the names of those nodes
-  PSET_FIELDS(due, hosts)
+  struct Host {
+    std::string name;
+    UnfencedNode unfenced;
+    PSET_FIELDS(name, unfenced)
+  };
+
+  std::vector<Host> hosts;          // all, but only for the one launcher that is to run the command
+  std::optional<UnfencedNode> own;  // if the launcher's node is among them
+  PSET_FIELDS(hosts, own)
 };
 
 // What launchers need of a declared world's record.

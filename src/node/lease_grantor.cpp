@@ -22,17 +22,29 @@ IdSet leavers_in(const Batch& batch) {
   return leavers;
 }
 
+// The ranks of a world that its own launchers have ended are gone.
+bool is_end_by_launchers(const Change& change) {
+  return std::ranges::any_of(
+      change.worlds_ended, [](const EndWorld& ended) { return ended.world.version != Version(); });
+}
+
+// The ranks of any ended world get no successors, whose files they could spoil.
+bool is_end_of_a_world(const Change& change) { return !change.worlds_ended.empty(); }
+
+bool has_fence_command(const Directory& directory) {
+  bool has_one = false;
+  directory.unfenced().fencers().for_each(
+      [&](NodeId node) { has_one = has_one || directory.has_live_processes(node); });
+  return has_one;
+}
+
 Bitmap nodes_ousted_by(const Batch& batch, const Directory& before, const View& after,
-                       Family family) {
+                       Family family, bool (*is_left_out)(const Change&)) {
   const Family in_place = family_named(kBlocksFamily);
   if (before.live_count_of(family) == 0 && before.live_count_of(in_place) == 0) return {};
   std::set<std::string_view> changed;
   for (const Change& change : batch.changes) {
-    // The ranks of a world that its own launchers have ended get no successors.
-    const auto is_by_launcher = [](const EndWorld& ended) {
-      return ended.world.version != Version();
-    };
-    if (std::ranges::any_of(change.worlds_ended, is_by_launcher)) continue;
+    if (is_left_out(change)) continue;
     for (const SetChange& set : change.sets) {
       const bool renewal = !set.deleted && !set.whole && set.splices.empty();
       if (!renewal && before.view().all_meetings(set.set.name) > 0) changed.insert(set.set.name);
@@ -138,7 +150,7 @@ std::vector<Grant> LeaseGrantor::take_grants() {
 
 std::optional<Ousted> LeaseGrantor::oust(Index entry, const Batch& batch, const Directory& before,
                                          const View& after) {
-  Bitmap nodes = nodes_ousted_by(batch, before, after, family_);
+  Bitmap nodes = nodes_ousted_by(batch, before, after, family_, is_end_by_launchers);
   if (nodes.empty()) return std::nullopt;
   Time last = earlier_terms_;
   nodes.for_each([&](NodeId node) { last = std::max(last, last_granted(node)); });
@@ -148,7 +160,10 @@ std::optional<Ousted> LeaseGrantor::oust(Index entry, const Batch& batch, const 
   oustings_.push_back({entry, nodes, last, nodes.count() == 1 ? nodes : Bitmap()});
   if ((nodes - bar_.nodes).empty()) oustings_.back().cleared.merge(bar_.barring);
   const Duration left = end_of(oustings_.back()) - clock_.real();
-  return Ousted{std::move(nodes), std::max(left, Duration())};
+  Bitmap to_fence;
+  if (has_fence_command(before))
+    to_fence = nodes_ousted_by(batch, before, after, family_, is_end_of_a_world);
+  return Ousted{std::move(nodes), std::max(left, Duration()), std::move(to_fence)};
 }
 
 Time& LeaseGrantor::last_granted(NodeId node) {

@@ -195,7 +195,7 @@ Time Node::in_touch_until(Time now) const { return machine_->freshness_.until(no
 
 Lease Node::lease() const {
   return {machine_->lease_.until(), machine_->ousted_.clear_at(), applied(),
-          self().value_or(NodeId(kMaxNodes)), !directory().unfenced().nodes().empty()};
+          self().value_or(NodeId(kMaxNodes)), !directory().unfenced().empty()};
 }
 
 const std::vector<StuckMeeting>& Node::stuck_meetings() const { return machine_->bulletin_.stuck; }

@@ -120,8 +120,9 @@ StatusChange plan_supervision(const Request& request, const Supervision& word,
                               const Directory& directory) {
   const NodeId node = request.node;
   const Stake stake = is_overtaken(request, word, directory) ? Stake::kRanks : word.stake;
-  StatusChange change{NodeStake{node, stake, word.only_flushes, word.only_serves, word.folder_mark},
-                      word.loss, word.exits};
+  StatusChange change{
+      NodeStake{node, stake, word.only_flushes, word.only_serves, word.folder_mark, word.fences},
+      word.loss, word.exits};
   change.finished = word.finished;
   change.lost_outputs = word.lost_outputs;
   // Before the end, results that are still at stake are another supervisor's.

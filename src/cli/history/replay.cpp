@@ -355,8 +355,11 @@ std::vector<Event> Replay::explain(const Change& change) const {
     note(EventKind::kControl, change.hold->held ? "evictions held" : "evictions resumed",
          kOperator);
   }
-  for (const NodesFenced& fenced : change.fenced)
-    note(EventKind::kControl, name_nodes(fenced.nodes) + " fenced", kLauncher, fenced.nodes);
+  for (const NodesFenced& fenced : change.fenced) {
+    const char* what =
+        fenced.by_itself ? " needs no fence, since its old ranks are gone" : " fenced";
+    note(EventKind::kControl, name_nodes(fenced.nodes) + what, kLauncher, fenced.nodes);
+  }
   if (const std::optional<Drain>& drain = change.drain) {
     const std::string what =
         name_nodes(drain->nodes()) + (drain->drained ? " drained" : " undrained");

@@ -6,6 +6,11 @@
 
 namespace pset::launch {
 
+BlockLease::BlockLease(std::string set, InPlaceMachine& machine, SurrenderLedger& ledger)
+    : set_(std::move(set)), machine_(machine), ledger_(ledger) {
+  ledger_.note_seated(set_, Index());
+}
+
 void BlockLease::learn(const Change& change) {
   const std::optional<NodeId> node = machine_.node();
   if (node && change.ousted && change.ousted->nodes.test(*node)) is_ousting_new_ = true;
@@ -22,6 +27,7 @@ Lease BlockLease::follow(Time now, pset_process& observer, const LeaseReading& r
     // A daemon that has moved has a new seat, for whose lease nobody would wait.
     if (reading.lease.seat == machine_.node() || reading.last)
       until_ = extend_lease(until_, reading);
+    ledger_.note_seated(set_, reading.index);
     surrender(observer, reading.index);
   }
   // Changes may be ahead of this reading, but not of the next.
@@ -32,6 +38,7 @@ Lease BlockLease::follow(Time now, pset_process& observer, const LeaseReading& r
 }
 
 void BlockLease::finish(pset_process& observer) {
+  ledger_.note_ranks_gone(set_);
   surrender(observer, observer.link->read_lease().index);
   surrenders_.finish();
 }

@@ -13,8 +13,8 @@ namespace pset::launch {
 
 class BlockLease {
  public:
-  // `set` is the launchers'.
-  BlockLease(std::string set, InPlaceMachine& machine) : set_(std::move(set)), machine_(machine) {}
+  // `set` is the launchers'. The ledger is the node's.
+  BlockLease(std::string set, InPlaceMachine& machine, SurrenderLedger& ledger);
 
   // Every change of the log, after the machine.
   void learn(const Change& change);
@@ -31,6 +31,7 @@ class BlockLease {
 
   std::string set_;
   InPlaceMachine& machine_;
+  SurrenderLedger& ledger_;
   std::set<ProcessId> seated_;  // those that are in the job, and have had a place in the set
   std::optional<Index> since_;  // earlier entries may have ousted another launcher's ranks
   Time until_;

@@ -20,13 +20,14 @@ uint32_t declared_size(uint32_t layout_ranks) {
 }  // namespace
 
 InPlace::InPlace(const Plan& plan, JobObserver& job, std::deque<Event>& events, Output& output,
-                 SupervisorLink& supervision, std::function<bool()> has_leavers)
+                 SupervisorLink& supervision, SurrenderLedger& ledger,
+                 std::function<bool()> has_leavers)
     : Membership(plan, job, events),
       output_(output),
       supervision_(supervision),
       has_leavers_(std::move(has_leavers)),
       machine_(plan.layout_ranks, plan.policy),
-      lease_(plan.set, machine_),
+      lease_(plan.set, machine_, ledger),
       dead_ends_(plan.set, plan.policy.stall),
       latecomers_(plan.watch.progress_limit) {
   const auto in_ms = [](Duration time) {

@@ -21,7 +21,7 @@ class InPlace : public Membership {
  public:
   // `has_leavers` tells whether ranks of earlier blocks, which have left the job, still run.
   InPlace(const Plan& plan, JobObserver& job, std::deque<Event>& events, Output& output,
-          SupervisorLink& supervision, std::function<bool()> has_leavers);
+          SupervisorLink& supervision, SurrenderLedger& ledger, std::function<bool()> has_leavers);
 
   void open() override;
   void serve(Time now) override;

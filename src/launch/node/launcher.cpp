@@ -95,6 +95,7 @@ class Launcher {
     decide();
     pass_signals_on();
     pool_.surrender();
+    fence_waiver_.serve(current_time());
     const bool was_leaving = exit_.has_begun();
     acted = exit_.serve() || acted;
     if (exit_.has_begun() && !was_leaving) tell_all(Unfit{"", exit_.status()});
@@ -247,10 +248,11 @@ class Launcher {
   Bystander bystander_;
   JobObserver job_{plan_, events_};
   SlotPool pool_{plan_, job_};
+  FenceWaiver fence_waiver_{plan_, supervision_, pool_.ledger()};
   const std::unique_ptr<NodeKeeper> keeper_;
   const NodeServices services_;
   WorldRunners runners_;
-  NodeExit exit_{plan_, services_, runners_};
+  NodeExit exit_{plan_, services_, runners_, fence_waiver_};
   Machine own_machine_{plan_.policy};  // with many worlds; it never has ranks
   std::optional<int> ended_with_;
   bool told_of_outage_ = false;

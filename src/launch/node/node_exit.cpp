@@ -69,6 +69,7 @@ void NodeExit::leave_job() {
     const bool is_heard = node_.pool.leave();
     for (const auto& runner : runners_) runner->leave_world();
     if (is_heard) node_.pool.finish_surrenders();
+    if (is_heard) waiver_.finish();
   }
   if (!quit().job_over && !node_.supervision.notice().ended) node_.pool.detach();
 }

@@ -3,13 +3,14 @@
 #pragma once
 
 #include "launch/node/world_runners.hpp"
+#include "launch/world/fence_waiver.hpp"
 
 namespace pset::launch {
 
 class NodeExit {
  public:
-  NodeExit(const Plan& plan, const NodeServices& node, WorldRunners& runners)
-      : plan_(plan), node_(node), runners_(runners) {}
+  NodeExit(const Plan& plan, const NodeServices& node, WorldRunners& runners, FenceWaiver& waiver)
+      : plan_(plan), node_(node), runners_(runners), waiver_(waiver) {}
 
   // As in ExitOrder.
   void note_quit(const Quit& quit) { order_.note_quit(quit); }
@@ -39,6 +40,7 @@ class NodeExit {
   const Plan& plan_;
   const NodeServices& node_;
   WorldRunners& runners_;
+  FenceWaiver& waiver_;
   ExitOrder order_{plan_.policy, plan_.many_worlds, plan_.frozen_limit};
   bool has_daemon_told_of_end_ = false;  // when it was asked, as the slots left
 };

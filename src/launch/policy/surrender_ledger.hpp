@@ -21,6 +21,8 @@ class SurrenderLedger {
   // Entries after `after` and up to `through` have ousted the ranks of a world that has none left.
   void owe(Index after, Index through);
 
+  // No rank is left that an entry up to `index` may have ousted.
+  [[nodiscard]] bool is_clear_through(Index index) const;
   // All that is owed, once, as soon as no other world's ranks stand against it.
   [[nodiscard]] std::optional<Surrender> take();
 

@@ -1,13 +1,14 @@
 #include "launch/world/fence_command.hpp"
 
-#include <fmt/ranges.h>
-
 #include "base/duration.hpp"
 #include "launch/membership/async_calls.hpp"
 
 namespace pset::launch {
 
 constexpr Duration kRetryPause = std::chrono::seconds(1);
+constexpr Duration kLongestStep = std::chrono::milliseconds(500);
+// A node gets so many process timeouts for its report. Large ranks take seconds to die.
+constexpr int kTimeoutsToReport = 2;
 
 FenceCommand::FenceCommand(const Plan& plan, Output& output, SupervisorLink& daemon)
     : plan_(plan), output_(output), daemon_(daemon) {
@@ -18,6 +19,7 @@ FenceCommand::FenceCommand(const Plan& plan, Output& output, SupervisorLink& dae
 // A command that is under way is left to finish, whatever the log has come to say. Its entry covers
 // only the nodes that it was given, so any later loss gets a command of its own.
 std::optional<End> FenceCommand::serve(Time now) {
+  Due due = find_due(now);
   if (command_) {
     const std::optional<Result<>> outcome = command_->outcome(now);
     if (!outcome) return std::nullopt;
@@ -27,27 +29,41 @@ std::optional<End> FenceCommand::serve(Time now) {
     failing_since_ = kNever;
   }
   if (owes_entry_) log_success(now);
-  const supervision::Notice& notice = daemon_.notice();
   // An outdated notice may name hosts that have long been fenced, and are at work again.
-  if (notice.fence.hosts.empty() || !notice.in_touch) {
+  if (due.hosts.empty() || !daemon_.notice().in_touch) {
     failing_since_ = kNever;
   } else if (daemon_.is_current() && !owes_entry_ && now >= paused_until_ &&
-             !(has_succeeded_ && notice.fence.due == covered_)) {
-    start();
+             !(has_succeeded_ && due.nodes == covered_.nodes)) {
+    start(std::move(due));
   }
   return std::nullopt;
 }
 
-void FenceCommand::start() {
-  const supervision::FenceDuty& duty = daemon_.notice().fence;
+FenceCommand::Due FenceCommand::find_due(Time now) {
+  const Duration step = std::min(now - std::min(now, std::exchange(served_, now)), kLongestStep);
+  const supervision::Notice& notice = daemon_.notice();
+  auto before = std::exchange(waited_, {});
+  Due due;
+  for (const auto& [name, unfenced] : notice.fence.hosts) {
+    const std::pair key(unfenced.node, unfenced.first);
+    const Duration waited = waited_[key] = notice.in_touch ? before[key] + step : Duration();
+    if (!unfenced.is_lost && waited < kTimeoutsToReport * plan_.frozen_limit) continue;
+    due.nodes.nodes.set(unfenced.node);
+    due.nodes.through = std::max(due.nodes.through, unfenced.last);
+    due.hosts += (due.hosts.empty() ? "" : " ") + name;
+  }
+  return due;
+}
+
+void FenceCommand::start(Due due) {
   has_succeeded_ = false;
-  if (std::exchange(covered_, duty.due) != duty.due) {
-    hosts_ = fmt::to_string(fmt::join(duty.hosts, " "));
+  if (due.nodes != covered_.nodes) {
+    covered_ = std::move(due);
     last_failure_.clear();
-    output_.say("new ranks wait for --fence-command to fence " + hosts_);
+    output_.say("new ranks wait for --fence-command to fence " + covered_.hosts);
   }
   command_.emplace(plan_.watch.fence_command,
-                   Variables{{"PSET_DIR", plan_.dir}, {"PSET_LOST_HOSTS", hosts_}},
+                   Variables{{"PSET_DIR", plan_.dir}, {"PSET_LOST_HOSTS", covered_.hosts}},
                    output_.errors_of(0), plan_.watch.command_limit);
 }
 
@@ -68,7 +84,7 @@ void FenceCommand::log_success(Time now) {
     if (owes_entry_) paused_until_ = now + kRetryPause / 10;
   }
   if (owes_entry_ && !request_.is_out() && now >= paused_until_)
-    submit(request_, plan_.dir, {covered_});
+    submit(request_, plan_.dir, {covered_.nodes});
 }
 
 }  // namespace pset::launch

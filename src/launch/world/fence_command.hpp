@@ -1,5 +1,8 @@
 // Runs --fence-command whenever the daemon says that it is this launcher's turn, and logs its
 // success. New ranks on every node wait until the log has no unfenced node left.
+//
+// A lost node is fenced at once. Any other gets some time to report its ranks gone, as a sound one
+// does within moments: see fence_waiver.hpp.
 #pragma once
 
 #include "launch/policy/options.hpp"
@@ -23,7 +26,13 @@ class FenceCommand {
   }
 
  private:
-  void start();
+  struct Due {
+    NodesFenced nodes;
+    std::string hosts;  // their names
+  };
+
+  [[nodiscard]] Due find_due(Time now);
+  void start(Due due);
   [[nodiscard]] std::optional<End> note_failure(Time now, const std::string& how);
   void log_success(Time now);
 
@@ -31,8 +40,10 @@ class FenceCommand {
   Output& output_;
   SupervisorLink& daemon_;
   std::optional<Hook> command_;
-  NodesFenced covered_;  // by the last command that was started
-  std::string hosts_;    // the names of those nodes
+  // For how long each node has owed its report of an ousting, in time in which we could hear it.
+  std::map<std::pair<NodeId, Index>, Duration> waited_;
+  Time served_ = kNever;
+  Due covered_;  // by the last command that was started
   bool has_succeeded_ = false;
   bool owes_entry_ = false;
   Errand<Result<>> request_;

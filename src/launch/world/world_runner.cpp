@@ -32,8 +32,9 @@ WorldRunner::WorldRunner(std::unique_ptr<Plan> plan, ProgressSigns signs, const 
                          Output& output)
     : own_plan_(std::move(plan)), signs_(std::move(signs)), node_(node), output_(output) {
   if (plan_.in_place) {
-    membership_ = std::make_unique<InPlace>(plan_, node.job, events_, output_, supervision_,
-                                            [this] { return !leavers_.empty(); });
+    membership_ =
+        std::make_unique<InPlace>(plan_, node.job, events_, output_, supervision_,
+                                  node.pool.ledger(), [this] { return !leavers_.empty(); });
   } else {
     membership_ = std::make_unique<WorldSlots>(plan_, node.job, node.pool, events_);
   }

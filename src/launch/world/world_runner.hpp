@@ -79,8 +79,10 @@ class WorldRunner {
   void enter(Step step, bool has_job_ended);
   // The last that was started.
   [[nodiscard]] const World& world() const { return machine_.world(); }
-  // In kAwaitsNode: tells the job that the ranks are gone for good.
-  void leave_world() { membership_->leave(); }
+  // In kAwaitsNode: tells the job that the ranks are gone for good, if none has outlived SIGKILL.
+  void leave_world() {
+    if (!has_ranks()) membership_->leave();
+  }
   // In kFlushing: reports all that bears on the job's status. False if more may yet come.
   [[nodiscard]] bool report_results();
 

@@ -107,3 +107,60 @@ def test_a_command_that_keeps_failing_ends_the_job_and_starts_no_rank(make_clust
     assert nodes.status_of(1) == 1
     nodes.await_words("--fence-command has kept failing for 3s: it last exited with status 5")
     assert "world 1" not in nodes.output()
+
+
+def launch_with_fence(nodes, which):
+    for node in which:
+        nodes.launch(node, "--fence-command", "echo fencing $PSET_LOST_HOSTS", "--",
+                     "sh", "-c", "echo world $PSET_RESTARTS; exec sleep 600")
+
+
+def start_nodes(make_cluster, count):
+    nodes = Nodes(make_cluster(), count).begin()
+    launch_with_fence(nodes, nodes.job.nodes)
+    nodes.await_words("world 0", 2)
+    nodes.await_spares(count - 2)
+    return nodes
+
+
+def test_a_node_whose_launcher_never_reports_its_ranks_gone_is_fenced(make_cluster):
+    nodes = start_nodes(make_cluster, 3)
+    nodes.launchers[2].kill()
+    nodes.await_words("world 1", 2)
+    assert "fencing" in nodes.output().partition("world 1")[0]
+
+
+def test_a_node_whose_launcher_leaves_in_order_is_not_fenced(make_cluster):
+    nodes = start_nodes(make_cluster, 3)
+    nodes.launchers[2].terminate()
+    nodes.await_words("world 1", 2)
+    assert "fencing" not in nodes.output()
+
+
+def test_a_new_launcher_reports_the_ranks_of_a_killed_one_gone(make_cluster):
+    nodes = start_nodes(make_cluster, 2)
+    nodes.launchers[2].kill()
+    nodes.launchers[2].wait()
+    launch_with_fence(nodes, [2])
+    nodes.await_words("world 1", 2)
+    assert "fencing" not in nodes.output()
+    assert "needs no fence" in nodes.pset("log")
+
+
+def test_a_host_that_was_lost_before_the_job_had_a_command_is_not_fenced(make_cluster):
+    nodes = Nodes(make_cluster(), 4).begin()
+    nodes.launch_all("--", "sh", "-c", "echo world $PSET_RESTARTS; exec sleep 600")
+    nodes.await_words("world 0", 2)
+    nodes.await_spares(2)
+    nodes.job.kill(2)
+    nodes.launchers[2].kill()
+    nodes.await_words("world 1", 2)
+    for node in 1, 3, 4:
+        nodes.launchers[node].terminate()
+        nodes.status_of(node)
+        starts = nodes.output().count("world ")
+        launch_with_fence(nodes, [node])
+        nodes.await_spares(1)
+    nodes.pset("restart")
+    nodes.await_words("world ", starts + 2)
+    assert "fencing" not in nodes.output()

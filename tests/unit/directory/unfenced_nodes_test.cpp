@@ -17,7 +17,12 @@ class Unfenced : public testing::Test {
     unfenced.apply(Index(99), {.surrendered = Surrender{Index(after), Index(through), kNode}});
   }
   void fence(const NodesFenced& fenced) { unfenced.apply(Index(99), {.fenced = {fenced}}); }
-  [[nodiscard]] bool is_unfenced() const { return unfenced.nodes().test(kNode); }
+  [[nodiscard]] bool is_unfenced() const { return unfenced.find(kNode).has_value(); }
+  [[nodiscard]] UnfencedNode listed() const { return unfenced.all().at(0); }
+  [[nodiscard]] NodesFenced due() const { return {Drain{kNode}.nodes(), listed().last}; }
+  void start_launcher_with_command(NodeId node) {
+    unfenced.apply(Index(99), {.status = {{NodeStake{.node = node, .fences = true}}}});
+  }
 
   UnfencedNodes unfenced;
 };
@@ -27,20 +32,43 @@ TEST_F(Unfenced, ALostNodeWithoutRanksIsNot) {
   EXPECT_FALSE(is_unfenced());
 }
 
-TEST_F(Unfenced, ADrainedNodeIsOnlyIfItIsLostBeforeItsRanksAreGone) {
+TEST_F(Unfenced, ADrainedNodeIsUntilItsRanksAreGoneButIsNotLost) {
   oust(5, Cause::kDrained);
-  EXPECT_FALSE(is_unfenced());
+  EXPECT_FALSE(listed().is_lost);
   unfenced.note_departure(kNode, Cause::kNodeSilent);
+  EXPECT_TRUE(listed().is_lost);
+  surrender(2, 6);
+  EXPECT_FALSE(is_unfenced());
+}
+
+TEST_F(Unfenced, OnlyTheNodesThatTheEntryNamesForTheFenceAre) {
+  unfenced.apply(Index(5), {.ousted = Ousted{Drain{kNode}.nodes(), {}, Bitmap()}});
+  unfenced.note_departure(kNode, Cause::kNodeSilent);
+  EXPECT_FALSE(is_unfenced());
+}
+
+TEST_F(Unfenced, TheJobsFirstCommandIsNotRunForTheLossesOfAnOlderLog) {
+  oust(5, Cause::kNodeSilent);
+  start_launcher_with_command(NodeId(0));
+  EXPECT_FALSE(is_unfenced());
+  oust(8, Cause::kNodeSilent);
+  start_launcher_with_command(NodeId(1));
   EXPECT_TRUE(is_unfenced());
+}
+
+TEST_F(Unfenced, ARebootedNodeIsNot) {
+  start_launcher_with_command(NodeId(0));
+  oust(5, Cause::kNodeRebooted);
+  EXPECT_FALSE(is_unfenced());
 }
 
 TEST_F(Unfenced, ACommandCoversNoLossAfterItsStart) {
   oust(5, Cause::kNodeSilent);
-  const NodesFenced first = unfenced.due();
+  const NodesFenced first = due();
   oust(8, Cause::kNodeSilent);
   fence(first);
   EXPECT_TRUE(is_unfenced());
-  fence(unfenced.due());
+  fence(due());
   EXPECT_FALSE(is_unfenced());
 }
 
