@@ -19,7 +19,13 @@ The options were argued, and the chosen one was run in the seeded simulation of 
 The copy must be of the newest index, and not of the log's list, since a restored log lists folders that are gone. It must also be the newest index after it is linked,
 since a name becomes free again when its index is pruned.
 
-One case is left. A flush links its index, and then fails on two nodes before the log hears of it. Its folder is whole and listed, so it stays, and so does the oldest one that the log lists.
-With no room beyond one more checkpoint, flushes then fail until the next resume.
+That left one case, which a script then showed. A flush links its index, and fails on two nodes before the log hears of it. Its folder is whole and listed, so it stays,
+and so does the oldest one that the log lists. With no room beyond one more checkpoint, every later flush failed, and the job got 74.
+
+| Option | Why not, or why |
+| --- | --- |
+| Remove the oldest, which the next flush would push out anyway | That prunes under an unconfirmed index. A rejection may go back to that very checkpoint |
+| Let the next flush take the written one up again | It needs the failed flush's files in the log's state |
+| **The node repeats a commit that an outage has cut at its index, for up to `--flush-limit`** | Chosen. It holds later flushes up no longer than a hung write does. Only an outage beyond that limit still costs the room, until the next resume |
 
 Each node still removes its own files when a flush fails, since a full disk may have no room even for the copy of an index.

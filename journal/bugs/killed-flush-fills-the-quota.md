@@ -6,6 +6,7 @@
 - **Cause.** Only a flush that had succeeded pruned the folder. A pack lengthened the list without a limit, and a trial's suspect was kept on top of the limit.
 - **Fix.** Every writer first removes the folders of failed flushes, and the files of lapsed claims for its ranks. A resume cuts the list to `--flush-keep`, and a
   suspect counts. A pruning also removes drafts that are ten minutes old. [The decision](../pruning-before-a-write.md) says why that is safe.
+- **Also.** A commit that an outage cuts at its index is repeated, since nobody may remove its files. `tests/cases/public/unconfirmed-index-fills-the-quota` shows that.
 - **Cost.** Two listings for each writer, and one small index for each failed flush. A job with a lower `--flush-keep` drops old checkpoints from the list at its start,
   and not at its first flush.
 - **Test.** `tests/cases/public/killed-flush-fills-the-quota-for-good`, also with `node` and `pack`; the `Leftovers` tests of `test_flush`;

@@ -59,6 +59,11 @@ Result<> write_index(Disk& disk, const Tenure& tenure, IndexName name,
   });
 }
 
+Error as_linked(Error error) {
+  if (error.status == kOutage) error.status = kMayBeLinked;
+  return error;
+}
+
 // The index of a folder that has never been used is empty, and shows the other nodes which folder
 // is meant.
 Result<Findings> begin_folder(Disk& disk, const std::string& job) {
@@ -256,7 +261,7 @@ Result<Findings> commit(Disk& disk, const CommitFlush& task) {
   return disk.publish(fresh.folder + "/" + kManifestName, manifest)
       .and_then([&](bool is_ours) -> Result<> {
         if (!is_ours) return fail(PSET_SYSTEM_ERROR, "{} has another manifest", fresh.folder);
-        return write_index(disk, task.tenure, task.name, list);
+        return write_index(disk, task.tenure, task.name, list).map_error(as_linked);
       })
       .map([&] { return Findings{.checksum = fresh.manifest}; });
 }

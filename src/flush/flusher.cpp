@@ -123,7 +123,7 @@ void Flusher::serve_claim(const Facts& facts, const OpenFlush& open, const Share
   share.room_since.reset();
   if (claim.number > facts.log.writers().back().number) return;
   if (claim_ && task_.outcome()) return report(facts, open, claim, share);
-  if (claim_ || task_.is_running()) return;
+  if (claim_ || task_.is_running() || facts.now < share.retry_at) return;
   claim_ = claim.number;
   const Tenure tenure{facts.job, open.name.run};
   if (open.is_written()) {
@@ -146,6 +146,7 @@ void Flusher::report(const Facts& facts, const OpenFlush& open, const ShareClaim
                      Share& share) {
   const Result<Findings> outcome = task_.outcome().value_or(Findings());
   if (!outcome) {
+    if (retries_commit(facts, outcome.error(), share)) return;
     // The folder that has just hung would hang again, for any ranks and for the clearing up.
     const bool hangs = outcome.error().status == PSET_TIMED_OUT;
     share.failed.add(hangs ? Runs{{0, open.commit.ranks + 1}} : claim.ranks);
@@ -158,6 +159,20 @@ void Flusher::report(const Facts& facts, const OpenFlush& open, const ShareClaim
   } else {
     submit(facts, ShareWritten{claim.number, outcome->file});
   }
+}
+
+// A flush that fails with its index in place leaves a checkpoint that the log lacks and nobody may
+// remove, and the quota may then have no room for the next. So such a commit outlasts the outage.
+bool Flusher::retries_commit(const Facts& facts, const Error& error, Share& share) {
+  constexpr Duration kPause = std::chrono::milliseconds(500);
+  if (error.status == kMayBeLinked && !share.linked_at) share.linked_at = facts.now;
+  const bool is_outage = error.status == kMayBeLinked || error.status == kOutage;
+  if (!is_outage || !share.linked_at || facts.now - *share.linked_at >= options_.limit)
+    return false;
+  share.retry_at = facts.now + kPause;
+  claim_.reset();
+  task_.clear(effects_);
+  return true;
 }
 
 void Flusher::watch_others(const Facts& facts, const OpenFlush& open, Share& share) {

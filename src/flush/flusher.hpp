@@ -50,6 +50,8 @@ class Flusher {
     std::vector<std::string> files;
     bool has_committed = false;
     bool is_routine = true;
+    std::optional<Duration> linked_at;   // when a commit first failed with kMayBeLinked
+    Duration retry_at{};                 // of that commit
     std::optional<Duration> room_since;  // for a claim, while we have something to claim
     std::optional<Duration> idle_since;  // with no claim at all
     std::map<uint64_t, std::optional<Duration>> silent_since;  // by claim
@@ -63,6 +65,7 @@ class Flusher {
   void serve_claim(const Facts& facts, const OpenFlush& open, const ShareClaim& claim,
                    Share& share);
   void report(const Facts& facts, const OpenFlush& open, const ShareClaim& claim, Share& share);
+  [[nodiscard]] bool retries_commit(const Facts& facts, const Error& error, Share& share);
   void watch_others(const Facts& facts, const OpenFlush& open, Share& share);
   template <class What>
   void submit(const Facts& facts, What what) {

@@ -21,6 +21,7 @@ constexpr pset_status kOvertaken = PSET_SUPERSEDED;  // a later job has taken th
 constexpr pset_status kChanged = PSET_NOT_YET;       // since the newest index was read
 constexpr pset_status kOutage = PSET_UNREACHABLE;    // a server or a device gives errors
 constexpr pset_status kUnreadable = PSET_UNKNOWN;  // only a checkpoint's own files give such errors
+constexpr pset_status kMayBeLinked = PSET_PENDING;  // an outage has struck a commit's last steps
 
 // XXH128.
 class Hasher {
