@@ -2,6 +2,7 @@
 
 import csv
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -57,6 +58,11 @@ def test_case(command, is_open, tmp_path):
         if (status := play(*command, output=tmp_path / "output")) == WRONG:
             pytest.fail("the bug shows", pytrace=False)
     assert status == RIGHT, "the case gave no result"
+
+
+def test_the_readme_lists_the_open_cases_and_no_others():
+    listed = set(re.findall(r"`(\w+/[\w-]+-[\w-]+)`", (ROOT / "README.md").read_text()))
+    assert listed == {case.values[0][0] for case in cases() if case.values[1]}
 
 
 def test_the_table_has_every_case():
