@@ -39,7 +39,7 @@ def test_a_running_job_is_in_none_of_the_states_until_it_loses_its_quorum(cluste
 
 def test_a_question_that_cannot_be_answered_is_no_no(tmp_path):
     assert answer(tmp_path, "ended") == 125
-    assert answer(tmp_path, "finished") == 2
+    assert answer(tmp_path, "done") == 2
 
 
 @pytest.mark.parametrize("by_exits", [False, True])

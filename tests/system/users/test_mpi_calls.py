@@ -6,7 +6,7 @@ import subprocess
 import pytest
 from harness import BIN, ROOT
 
-LIBRARY = BIN.parent / "lib/libpset_mpi.so"
+LIBRARY = BIN.parent / "lib/libpset-mpi.so"
 pytestmark = pytest.mark.skipif(not LIBRARY.exists(), reason="Open MPI 5 is missing")
 
 # Why a call on a communicator needs no stand-in of its own name.
