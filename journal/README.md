@@ -13,6 +13,8 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [gray-coordinator](gray-coordinator.md): Deposing a coordinator that is slow but keeps its quorum.
 - [job-identity](job-identity.md): Telling one user's jobs apart.
 - [which-run](which-run.md): Telling two runs of one job apart.
+- [copied-logs](copied-logs.md): How a daemon knows that its log is a copy.
+- [lower-versions-after-two-restores](lower-versions-after-two-restores.md): Why versions can be lower after a second restore.
 
 ## Sets, repairs and meetings
 
@@ -53,6 +55,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [two-way-lease](two-way-lease.md): Keeping old ranks from running beside a later world.
 - [short-lease](short-lease.md): A short lease that stops no bystander.
 - [leases-without-arp](leases-without-arp.md): Leases that end behind the verdict.
+- [fence-until-surrender](fence-until-surrender.md): New ranks wait for a surrender or a fence.
 
 ## The daemon's disk
 
@@ -94,6 +97,9 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [fence](fence.md): How launchers gather their ranks' addresses.
 - [slurm-script](slurm-script.md): What the Slurm script has to do itself.
 - [waits-of-the-launcher](waits-of-the-launcher.md): What ends each wait of the launcher.
+- [exit-order](exit-order.md): A launcher's exit as one pure machine.
+- [two-graces](two-graces.md): Two graces, and waits that end when nothing moves.
+- [inherited-worlds](inherited-worlds.md): What a run inherits from the one before.
 
 ## The job's end and status
 
@@ -101,6 +107,8 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [a-zero-needs-evidence](a-zero-needs-evidence.md): Why a status of 0 needs evidence.
 - [end-by-exits](end-by-exits.md): One rule for an end by exits.
 - [daemons-stay](daemons-stay.md): When a signalled daemon may go.
+- [signs-of-an-end](signs-of-an-end.md): Logging a warning or a 75 when it happens.
+- [planner-ends-worlds](planner-ends-worlds.md): Why the planner ends worlds.
 
 ## Checkpoints
 
@@ -112,6 +120,12 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [flush-design](flush-design.md): Flushing checkpoints to disk.
 - [keep-many-worlds](keep-many-worlds.md): Checkpoints for each of many worlds, and a world's last flush.
 - [flush-check](flush-check.md): The promises on flushes, checked.
+- [debt](debt.md): An unflushed commit as a debt.
+- [rescue-folder](rescue-folder.md): The last flush of a job without a majority.
+- [second-copies](second-copies.md): When a second copy counts.
+- [pruning-before-a-write](pruning-before-a-write.md): When leftovers of flushes go.
+- [second-look-at-damage](second-look-at-damage.md): A second look before a checkpoint is given up.
+- [folders-for-results](folders-for-results.md): Folders for results, and the ranks' socket.
 
 ## MPI
 
@@ -127,6 +141,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [in-place-worlds](in-place-worlds.md): Checkpoints in memory and hangs for the MPI library.
 - [mpi-cost-of-a-rebuild](mpi-cost-of-a-rebuild.md): What a rebuild costs a survivor.
 - [waits-of-mpi](waits-of-mpi.md): What ends each wait of the MPI library and the PMI servers.
+- [last-barrier](last-barrier.md): MPICH's last barrier.
 
 ## Overload and start-up
 
@@ -184,3 +199,5 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [newcomer-ensemble](newcomer-ensemble.md): An ensemble run from the manual alone, and what misled.
 - [promises-that-were-weakened](promises-that-were-weakened.md): The manual's contradictions, and what 0.5.0 weakened.
 - [quick-build-and-isolated-tests](quick-build-and-isolated-tests.md): A quicker build, and isolated tests.
+- [chain-test](chain-test.md): A test for chains of jobs.
+- [cases-in-ci](cases-in-ci.md): Playing the testers' own scripts in CI.
