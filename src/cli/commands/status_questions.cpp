@@ -32,7 +32,7 @@ void require_daemon_in_touch(const fs::path& dir) {
 }
 
 std::optional<End> end_in(const fs::path& dir) {
-  const std::optional<End> end = must(find_end(dir));
+  std::optional<End> end = must(find_end(dir));
   if (!end) require_daemon_in_touch(dir);
   return end;
 }
