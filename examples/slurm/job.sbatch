@@ -55,7 +55,8 @@ daemon() {
   has_disk || exit 2
   if [[ ${adding-} ]] && is_keeper; then retire_in_time & end_with_first_job & fi
   if [[ ! ${adding-} ]] && is_keeper; then mind_time_limit & fi
-  while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do save_ends || true; done &
+  if [[ ${ensemble-} ]] && is_keeper; then save_ends & fi
+  while is_keeper && sleep 10 && [[ -e /proc/$$ ]] && watch; do :; done &
   for _ in {1..5}; do # again, if a signal killed it
     psetd --dir "$PSET_DIR" --listen "$SLURMD_NODENAME" --key "$first/key" \
       --hosts-file "$first/hosts" --added-file "$shared/hosts" ${adding:+--reinstate} &&
@@ -309,11 +310,18 @@ save() {
 }
 
 save_ends() { # a power cut leaves no time to save the log, and finished worlds would run again
-  local now
-  now=$(timeout 10 pset worlds 2>/dev/null | awk '$2 == "finished" { ++count } END { print count }')
-  [[ $now && $now != "${finished-}" && ! ${adding-} ]] || return 0
-  shared=$shared/interim save && finished=$now
+  local saved=0 pause=1 began
+  while sleep "$pause" && [[ -e /proc/$$ ]]; do
+    began=$(date +%s%3N)
+    # The copy is asked too, since it may not yet show the last end as committed.
+    if (($(count_finished "$PSET_DIR") > saved)) && shared=$shared/interim save; then
+      saved=$(count_finished "$shared/interim")
+    fi
+    pause=$((1 + ($(date +%s%3N) - began) / 200)) # so that a large job spends a sixth of a core at most
+  done
 }
+
+count_finished() { timeout 60 pset worlds --dir "$1" 2>/dev/null | awk '$2 == "finished" { ++n } END { print n + 0 }'; }
 
 stands_in() { # one more node saves a log that has the end, in case no keeper's disk took that
   [[ ! -e $shared/stand-in && -e $PSET_DIR/_pset.ended ]] &&
@@ -430,7 +438,7 @@ if [[ $facts =~ .*\ Restarts=([0-9]+)\ BatchFlag= ]]; then
   [[ $facts == "JobId=$SLURM_JOB_ID ArrayJobId="* ]] || unset "${!SLURM_ARRAY_@}"
 fi
 [[ ${SLURM_JOB_ID_HET_GROUP_0-} == "$SLURM_JOB_ID" ]] || unset SLURM_HET_SIZE SLURM_JOB_ID_HET_GROUP_0
-unset PSET_{JOB_ID,LAUNCH,SUPERVISED,WORLD_RANK} {PSET,OMPI_COMM_WORLD,PMIX,PMI}_RANK adding
+unset PSET_{JOB_ID,LAUNCH,SUPERVISED,WORLD_RANK} {PSET,OMPI_COMM_WORLD,PMIX,PMI}_RANK adding ensemble
 has_disk || exit 2
 is_slurm_recent || exit 2
 export SLURM_OOM_KILL_STEP=0 # or a site's OOMKillStep would let one rank's lack of memory kill every launcher
@@ -477,6 +485,7 @@ if [[ -d $1 ]]; then # the tasks of another launch are spares
   fi
 else
   PSET_JOB=$(pset name "$run")
+  if grep -qsE 'world.? *(]]|=)|on-request' "$1"; then export ensemble=yes; fi
 fi
 echo "$PSET_JOB" >"$shared/name"
 

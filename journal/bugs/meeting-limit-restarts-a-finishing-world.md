@@ -5,4 +5,4 @@
 - **Cause.** A finished node's launcher waits at the last meeting, which made the working ones late.
 - **Fix.** No launcher is late while its world's attempt runs.
 - **Cost.** None. A launcher that hangs loses its slots through its heartbeat.
-- **Test.** `AFinishingWorld.IsNotHeldToTheMeetingLimit` in `tests/unit/planning`.
+- **Test.** `tests/cases/known/meeting-limit-restarts-a-finishing-world`, and `AFinishingWorld.IsNotHeldToTheMeetingLimit` in `tests/unit/planning`.

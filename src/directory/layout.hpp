@@ -30,11 +30,12 @@ struct FinishedWorld {
 struct InheritedWorld {
   WorldTerms terms;
   uint32_t ranks = 0;
-  bool was_started = false;   // by `pset start`, so the layout does not declare it
-  bool has_finished = false;  // it does not run again
-  bool has_flushed = false;   // so a folder without an index is not that of a first run
+  bool was_started = false;      // by `pset start`, so the layout does not declare it
+  bool has_finished = false;     // it does not run again
+  bool has_flushed = false;      // so a folder without an index is not that of a first run
+  bool has_lost_output = false;  // that it won't print again, since it goes on from a checkpoint
   [[nodiscard]] bool valid() const { return ranks <= kMaxProcesses; }
-  PSET_FIELDS(terms, ranks, was_started, has_finished, has_flushed)
+  PSET_FIELDS(terms, ranks, was_started, has_finished, has_flushed, has_lost_output)
 };
 
 // The first process to attach as rank r gets the id r + 1, so these sets stay a few runs long.

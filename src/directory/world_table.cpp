@@ -59,10 +59,11 @@ void WorldTable::declare(Index index, Duration time, const Layout& layout) {
 
 void WorldTable::inherit(const std::vector<InheritedWorld>& worlds) {
   for (const InheritedWorld& world : worlds) {
-    if (!world.was_started || !numbers_.contains(world.terms.set)) continue;
+    if (!numbers_.contains(world.terms.set)) continue;
     WorldRecord& record = records_.at(world.terms.set);
-    record.is_inherited = true;
-    record.ranks = world.ranks;
+    record.has_lost_output = world.has_lost_output;
+    record.is_inherited = world.was_started;
+    if (world.was_started) record.ranks = world.ranks;
   }
 }
 

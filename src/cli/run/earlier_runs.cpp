@@ -60,6 +60,8 @@ std::optional<std::string> read_run(JobLog log, Heritage& heritage) {
     const std::optional<End> end = outcome_of(record, true);
     world.has_finished = end && end->status == 0 && (world.was_started || !record.terms.service);
     if (record.flush.run != 0) world.has_flushed = !record.flush.list.empty();
+    world.has_lost_output =
+        record.has_lost_output && (world.has_lost_output || world.has_flushed || record.on_disk);
   }
   return is_damaged ? std::optional(replay.gap()) : std::nullopt;
 }
@@ -137,7 +139,7 @@ void inherit_worlds(Layout& layout, const std::vector<std::string>& dirs) {
     // The layout has given that name to a set that is no world, or declares no worlds.
     const bool is_taken = !declared.contains(name) && sets.contains(name);
     if (is_taken && world.has_finished) continue;
-    if (world.has_finished || world.was_started || world.has_flushed)
+    if (world.has_finished || world.was_started || world.has_flushed || world.has_lost_output)
       layout.inherited.push_back(std::move(world));
   }
   if (const Result<> checked = check_layout(layout); !checked) {

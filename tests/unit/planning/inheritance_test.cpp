@@ -58,6 +58,16 @@ TEST(Inheritance, RefusesAStartedWorldWhoseNameIsNowASets) {
   EXPECT_FALSE(check_layout(inheriting(kSpanned, {{{"all"}, 1, true}})));
 }
 
+TEST(Inheritance, KeepsTheLossOfOutputThatWillNotBePrintedAgain) {
+  const Layout layout = inheriting(kSpanned, {{.terms = {"a"}, .has_lost_output = true}});
+  Directory directory;
+  ASSERT_TRUE(directory.apply(Index(1), {}, {.layout = layout}));
+  const Change ends{.worlds_ended = {EndWorld{at("a", 0)}, EndWorld{at("b", 0)}}};
+  ASSERT_TRUE(directory.apply(Index(2), {}, ends));
+  EXPECT_EQ(directory.worlds().at("a").end.value_or(End()).status, kResultsLost);
+  EXPECT_EQ(directory.worlds().at("b").end.value_or(End{1}).status, 0);
+}
+
 TEST(Inheritance, LetsAScriptStartItsWorldAgainOnlyOnTheSameTerms) {
   const WorldTerms terms{.set = "x", .parameter = "monday"};
   Directory directory;
