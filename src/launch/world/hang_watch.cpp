@@ -59,7 +59,7 @@ void Watchdog::count_time(Time now, const SupervisorLink& daemon, bool held_up) 
     if (could_run && !state.current) awaited_for_ += counted;
   }
   if (plan_.in_place && !state.current && has_transfer_moved()) awaited_for_ = {};
-  if (signs_.take(now, output_)) {
+  if (signs_.take(now, output_, /*may_lack_watcher=*/state.lacks_nodes)) {
     clock_.note_own_progress();
     if (!state.restart_asked) awaited_for_ = {};
     has_progressed_ = has_progressed_ || !held_up;

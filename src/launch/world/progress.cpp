@@ -40,9 +40,11 @@ void ProgressSigns::begin(const World& world) {
   file_.drop_looks();
 }
 
-bool ProgressSigns::take(Time now, const Output& output) {
+bool ProgressSigns::take(Time now, const Output& output, bool may_lack_watcher) {
   const auto changes = [](auto& seen, auto value) { return std::exchange(seen, value) != value; };
   bool any = watches_file_ && file_.take_change(now);
+  // Every node then looks, so each does that seldom.
+  if (may_lack_watcher && !watches_file_) any = file_.take_change(now, watch_.progress_limit / 16);
   any |= watch_.progress_output && changes(seen_bytes_, output.bytes_read());
   for (size_t position = 0; position < seen_marks_.size(); ++position)
     any |= changes(seen_marks_[position], marks()[position].nanoseconds.load());

@@ -21,8 +21,9 @@ class ProgressSigns {
 
   // Before the world's ranks start, or in place once they have met.
   void begin(const World& world);
-  // Whether there was any since the last call.
-  [[nodiscard]] bool take(Time now, const Output& output);
+  // Whether there was any since the last call. Rank 0's node watches the file, and all nodes do if
+  // the world `may_lack_watcher`, since it has lost a node that had finished.
+  [[nodiscard]] bool take(Time now, const Output& output, bool may_lack_watcher);
   // The oldest, of the ranks that have called pset_progress().
   [[nodiscard]] std::optional<LastCall> first_to_stop() const;
   // As in RankEntry.
