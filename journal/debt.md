@@ -23,8 +23,9 @@ The daemon's stakes, its departure, a world's status and a launcher's exit all a
 ## A seal that follows the signal
 
 Flushing at the signal has a price. The manual's handler seals just afterwards, and that commit would wait for the flush of the one before. A flush of 20 s fits into a `KillWait` of 30 s, and two don't.
-So a launcher whose ranks are gone replaces an open flush of an earlier commit, once, if that flush is younger than 3 s or a quarter of the slowest so far.
-An older flush is left to finish, since the kill may come at any time, and its checkpoint is better than none. Delaying the first flush was the other way. It needs a guess at how long a seal takes.
+So a launcher that has been told to leave replaces an open flush of an earlier commit. While ranks run it does so once, if that flush is younger than 3 s or a quarter of the slowest so far.
+Once they are gone it always does, unless a quarter or less is left, since the kill may come at any time and that checkpoint is better than none.
+At first only the young flush was replaced. A model tester pointed out that a handler which needs 5 s then fared worse than in 0.7.0. Delaying the first flush was the other way. It needs a guess at how long a seal takes.
 
 ## Size
 
@@ -43,6 +44,15 @@ So one thread has a question outstanding on the admin socket, and the daemon ans
 
 **Claims.** The plan was that a claim lasts while its launcher is in the job. That was a wrong guess: a launcher's slots have left the job when it makes the last flush, and nobody is evicted after the job's end.
 So other launchers go by the coordinator's list of late nodes. A dead or frozen launcher is noticed by its own daemon, because the questions stop.
+
+## What a second reading found
+
+A model tester read the first version, and so did its author. Each of these has been mended.
+
+- A debt that had been given up got no try at the job's end, though the folder might be well again.
+- `pset reject` returned before the world had gone back, so a second one passed for a repeat.
+- A flush of a world that had lost all of its holders was followed by nobody, so `pset flush` hung.
+- A launcher that was started again within 4 s kept its predecessor's claims alive, also in worlds that it did not follow. This one has no test.
 
 ## Left as it is
 

@@ -15,7 +15,7 @@ The next survey adopts the folder by putting it first in the list that it gives 
 | When is it too old? | Each receipt names the last serial that its writer saw. An index with a higher name means that some majority went on, perhaps to reject it | Comparing checkpoints' numbers, which fall after a rejection or a pack |
 | Who writes the ranks of a lost node? | Its buddy, 2 s after its own share, with one file for each rank | One file for all second copies: a manifest has each rank once, so one overlap would spoil the whole file |
 | When? | After 3 s out of touch for a launcher that must leave, and after 30 s for any other | Only at the signal: a large flush is longer than `KillWait` |
-| What if the majority returns? | The next flush removes the folder before it writes | Leaving it to the pruning: under the manual's quota no flush would ever fit again |
+| What if the majority returns? | A flush removes the folder once that commit is on disk, or after the folder has failed a flush | Leaving it to the pruning: under the manual's quota no flush would ever fit again. Removing it at once: the flush may fail for lack of a copy that the rescue has |
 | How can a late removal not spoil an adoption? | Both first make `manifest.json`, which only one can. A job that adopts takes a new run, and pruning spares its own run's rescue folders | A name above all indexes, which nothing would prune for the whole run |
 
 At first every writer of a flush removed any rescue folder. Seed 236 of the simulation showed a slow writer, of the flush that the outage had cut short, removing a whole rescue.

@@ -5,6 +5,7 @@
   the file was on one node and not on disk.
 - **Cause.** The idle launchers had left, and no flush began before the world's own launcher was
   leaving.
-- **Fix.** Once an end is logged, every commit is flushed at once.
+- **Fix.** Once an end is logged, every commit is flushed at once. A wait for memory waits for the disk
+  when no launcher has taken the second copy.
 - **Test.** `tests/cases/known/idle-launcher-leaves-before-the-last-seal`.
 - **Cost.** None.

@@ -50,9 +50,10 @@ void FlushServer::serve(Time now, ExchangeId id, std::string_view question) {
   // A node has one launcher, which has given up its earlier question.
   if (caller_) exchanges_.reply(caller_->id, "");
   const Time answer_by = asked->waits ? now + flush_news::kLongestWait : now;
-  caller_ = {id, *std::move(asked), answer_by};
+  caller_ = {id, answer_by};
+  question_ = *std::move(asked);
   silent_checks_ = 0;
-  check_at_ = now + kCheckInterval;
+  check_at_ = std::min(check_at_, now + kCheckInterval);
 }
 
 void FlushServer::step(Time now, const Node& node, Operations& operations) {
@@ -62,11 +63,10 @@ void FlushServer::step(Time now, const Node& node, Operations& operations) {
 
 bool FlushServer::answer(Time now, const Node& node, Caller& caller) {
   const Directory& directory = node.directory();
-  const bool is_due =
-      now >= caller.answer_by || (directory.ended() && !caller.question.has_seen_end);
+  const bool is_due = now >= caller.answer_by || (directory.ended() && !question_.has_seen_end);
   if (std::exchange(caller.checked_at, node.applied()) == node.applied() && !is_due) return false;
   flush_news::Answer news;
-  for (const auto& [name, seen] : caller.question.seen) {
+  for (const auto& [name, seen] : question_.seen) {
     const WorldRecord& record = directory.world_table().meant_by(name);
     if (record.changed_at != seen) news.changed[name] = news_of(record, node);
   }
@@ -80,16 +80,21 @@ Time FlushServer::deadline() const {
   return caller_ ? std::min(check_at_, caller_->answer_by) : check_at_;
 }
 
-// The other launchers can tell when a node is lost, but not when only its launcher is.
+// The other launchers can tell when a node is lost, but not when only its launcher is. A launcher
+// that has taken the place of that one may follow other worlds.
 void FlushServer::watch_launcher(Time now, const Node& node, Operations& operations) {
   check_at_ = now + kCheckInterval;
   const std::optional<NodeId> self = node.self();
-  if (!self || !node.in_touch(now) || node.is_replaying() || ++silent_checks_ < kSilentChecks)
+  if (!self || !node.in_touch(now) || node.is_replaying()) return;
+  const bool is_silent = ++silent_checks_ >= kSilentChecks;
+  if (is_silent) {
+    check_at_ = kNever;
+  } else if (question_.seen.empty() || !node.directory().declares_worlds()) {
     return;
-  check_at_ = kNever;
+  }
   for (const auto& [name, world] : node.directory().worlds()) {
     const ShareClaim* claim = world.flush.open ? world.flush.open->claim_of(*self) : nullptr;
-    if (claim == nullptr) continue;
+    if (claim == nullptr || (!is_silent && question_.seen.contains(name))) continue;
     const FlushNote note{
         .serial = world.flush.serial, .what = ShareGivenUp{claim->number}, .world = name};
     operations.start(now, admin::Submit{note}, [](const Result<>& /*fate*/) {});

@@ -21,7 +21,6 @@ class FlushServer {
  private:
   struct Caller {
     ExchangeId id;
-    flush_news::Question question;
     Time answer_by;
     std::optional<Index> checked_at;  // the last entry after which it had nothing to hear
   };
@@ -31,6 +30,7 @@ class FlushServer {
   void watch_launcher(Time now, const Node& node, Operations& operations);
 
   ExchangeServer& exchanges_;
+  flush_news::Question question_;  // the last
   std::optional<Caller> caller_;
   Time check_at_;  // on the launcher; the daemon before this one may have left claims of it
   int silent_checks_ = 0;

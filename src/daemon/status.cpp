@@ -55,13 +55,19 @@ WorldRecord copy_of(const WorldRecord& record, const admin::GetStatus& asked) {
   return copy;
 }
 
+// A world that does not run may be on no node, and so nobody may be following its flushes.
+bool needs_a_launcher(const WorldRecord& world, const Directory& directory) {
+  const FlushState& flush = world.flush;
+  return flush.owes() && (world.end || directory.ended() ||
+                          (!world.state.current && (flush.open || flush.must_flush_rejection())));
+}
+
 void add_worlds(admin::Status& status, const Directory& directory, const admin::GetStatus& asked) {
   status.declares_worlds = directory.declares_worlds();
   const WorldRecord* named = directory.world(asked.world);
   for (const auto& [name, record] : directory.worlds()) {
     if (asked.worlds || &record == named) status.worlds.push_back(copy_of(record, asked));
-    if ((record.end || directory.ended()) && record.flush.owes())
-      status.owed_flushes.push_back(name);
+    if (needs_a_launcher(record, directory)) status.owed_flushes.push_back(name);
   }
   WorldRecord one = copy_of(named != nullptr ? *named : directory.only_world(), asked);
   status.input = one.input;

@@ -298,8 +298,9 @@ void make_room(Disk& disk, const WriteShare& task) {
   std::map<IndexName, std::string> leftovers;
   for (const std::string& folder : disk.list(".").value_or(Names())) {
     const std::optional<IndexName> name = parse_folder_name(folder);
-    if (parse_rescue_folder(task.tenure.run, folder)) {
-      remove_rescued(disk, folder, own.value_or(IndexName()).serial);
+    if (const std::optional<CheckpointId> rescued = parse_rescue_folder(task.tenure.run, folder)) {
+      if (*rescued <= task.flushed || task.may_lack_room)
+        remove_rescued(disk, folder, own.value_or(IndexName()).serial);
     } else if (name && name < own && !lists(task.earlier.list, folder)) {
       leftovers.emplace(*name, folder);
     }

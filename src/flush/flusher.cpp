@@ -136,7 +136,9 @@ void Flusher::serve_claim(const Facts& facts, const OpenFlush& open, const Share
                    open.folder,
                    to_string(ShareName{claim.ranks[0].first, claim.number}),
                    {},
-                   {confirmed_index(facts.log), facts.log.list, tenure}};
+                   {confirmed_index(facts.log), facts.log.list, tenure},
+                   facts.log.flushed,
+                   facts.log.failure && !facts.log.failure->is_lasting};
   for_each_number(claim.ranks, [&](uint32_t rank) { write.ranks.push_back({rank}); });
   share.files.push_back(write.name);
   task_.start(std::move(write), effects_);

@@ -64,7 +64,9 @@ void Resumer::choose(const Facts& facts) {
     return end_job(kBadInput, explain({kMisfit, newest.refusal}, facts, options_));
   FlushTerms terms = options_.terms;
   terms.is_keep_strict = true;
-  const bool tries_earlier = start_.is_last_chance && !newest.list.empty() &&
+  // After a rejection the world has just gone back, and its crashes were of what it has left.
+  const bool tries_earlier = start_.is_last_chance && !facts.log.rejected_before(start_.world) &&
+                             !newest.list.empty() &&
                              has_one_before(newest.list[0].number, newest.list);
   effects_.emplace_back(
       Submit{{serial, ResumeChosen{start_.world, terms, newest.run, newest.index, newest.checksum,

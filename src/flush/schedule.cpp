@@ -43,7 +43,10 @@ std::variant<std::monostate, Occasion, FlushGivenUp> Schedule::step(const Facts&
 
 void Schedule::follow(const Facts& facts, const Launcher& launcher) {
   const FlushState& log = facts.log;
-  if (std::exchange(serial_, log.serial) != log.serial) began_at_ = flushed_at_ = facts.now;
+  if (std::exchange(serial_, log.serial) != log.serial) {
+    began_at_ = flushed_at_ = facts.now;
+    slowest_before_ = slowest_;
+  }
   if (log.open) {
     flushed_at_ = facts.now;
     slowest_ = std::max(slowest_, facts.now - began_at_);
@@ -52,9 +55,13 @@ void Schedule::follow(const Facts& facts, const Launcher& launcher) {
     committed_at_ = facts.now;
   if (facts.does_world_run) world_seen_at_ = facts.now;
 
-  owes_ = log.owes();
   const Urgency before = std::exchange(urgency_, urgency_of(facts, launcher));
   if (urgency_ > before) tries_after_ = log.serial - (log.open ? 1 : 0);
+  // The folder may have been mended since the debt was given up, so the last chance is taken too.
+  const bool is_last_chance =
+      urgency_ == Urgency::kAwaited && (launcher.is_leaving || facts.has_job_ended);
+  owes_ =
+      log.owes() || (is_last_chance && log.given_up_by && !log.is_resuming() && !has_tried(log));
   if (urgency_ == Urgency::kRoutine || !log.failure) {
     failing_since_.reset();
   } else if (!failing_since_ && log.failure->serial > tries_after_) {
@@ -76,16 +83,20 @@ Schedule::Urgency Schedule::urgency_of(const Facts& facts, const Launcher& launc
   return is_in_danger ? Urgency::kInDanger : Urgency::kRoutine;
 }
 
-// A handler seals just after the signal, and the time before SIGKILL may not do for two flushes.
-// This happens only once, or a program that goes on sealing would get none.
+// A handler seals after the signal, and the time before SIGKILL may not do for two flushes. While
+// ranks run this happens only once, or a program that goes on sealing would get none.
 bool Schedule::replaces(const Facts& facts, const OpenFlush& open, const Launcher& launcher) {
-  const FlushState& log = facts.log;
-  if (!launcher.is_in_danger || !log.may_replace_flush() ||
-      replaced_.value_or(open.name.serial) != open.name.serial ||
-      facts.now - began_at_ > std::max(kYoungFlush, slowest_ / kYoungFlushDivisor) ||
-      launcher.ranks_of(commit_).empty()) {
+  if (!launcher.is_in_danger || !facts.log.may_replace_flush() ||
+      launcher.ranks_of(commit_).empty())
     return false;
-  }
+  const Duration age = facts.now - began_at_;
+  const Duration little = slowest_before_ / kLittleDivisor;
+  const bool is_young = age <= std::max(kYoungFlush, little);
+  const bool is_nearly_done =
+      (!is_young && std::chrono::abs(slowest_before_ - age) <= little) ||
+      open.commit.ranks - open.written.count() <= open.commit.ranks / kLittleDivisor;
+  if (launcher.is_leaving && !is_nearly_done) return true;
+  if (!is_young || replaced_.value_or(open.name.serial) != open.name.serial) return false;
   replaced_ = open.name.serial;
   return true;
 }

@@ -35,10 +35,11 @@ class Schedule {
   // at least so long.
   static constexpr int kLastFlushes = 3;
   static constexpr Duration kShortestLastStretch = std::chrono::minutes(1);
-  // A flush that is this young makes way for that of a commit which follows the launcher's signal.
-  // So does one that has taken no more than this share of the slowest.
+  // A flush makes way for that of a commit which follows the launcher's signal: while ranks run if
+  // it has done little, and then unless it has little left to do. That is this share of the slowest
+  // flush or of the ranks, and it is also any flush that is this young.
+  static constexpr int kLittleDivisor = 4;
   static constexpr Duration kYoungFlush = std::chrono::seconds(3);
-  static constexpr int kYoungFlushDivisor = 4;
 
   explicit Schedule(const Options& options) : every_(options.every), limit_(options.limit) {}
 
@@ -73,10 +74,11 @@ class Schedule {
   std::optional<Duration> failing_since_;  // with no success since, and while it is urgent
   std::optional<uint64_t> replaced_;       // the serial of that flush
   uint64_t serial_ = 0;
-  Duration began_at_{};    // of that serial
-  Duration flushed_at_{};  // when a flush or a resume was last under way
-  Duration slowest_{};     // of the flushes that this node has seen
-  CheckpointId commit_;    // the last unflushed one
+  Duration began_at_{};        // of that serial
+  Duration flushed_at_{};      // when a flush or a resume was last under way
+  Duration slowest_{};         // of the flushes that this node has seen
+  Duration slowest_before_{};  // that serial
+  CheckpointId commit_;        // the last unflushed one
   Duration committed_at_{};
   Duration world_seen_at_{};  // running
 };

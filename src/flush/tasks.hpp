@@ -82,7 +82,10 @@ struct WriteShare {
   std::string name;
   std::vector<RankFolder> ranks;
   Prune earlier;  // by the last index that the log has
-  PSET_FIELDS(tenure, folder, name, ranks, earlier)
+  // A rescue folder stays until that commit or a later one is flushed, unless its room is needed.
+  CheckpointId flushed;
+  bool may_lack_room = false;
+  PSET_FIELDS(tenure, folder, name, ranks, earlier, flushed, may_lack_room)
 };
 
 // Writes the manifest and the index. The first of `list` is the new checkpoint.

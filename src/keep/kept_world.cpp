@@ -61,8 +61,8 @@ KeptWorld::Need KeptWorld::sweep() {
   if (!status) return Need::kWhole;
   if (status->in_memory) deposits_->drop_before(status->in_memory->id);
   if (disk_ && disk_->is_at_work()) return Need::kWhole;
-  // Somebody must give the debt up, even if no copy is left.
-  if (is_over(*status) && status->flush.owes()) return Need::kWhole;
+  // Somebody must fail the flush or give the debt up, even if no copy is left.
+  if (std::ranges::count(status->owed_flushes, name()) > 0) return Need::kWhole;
   return has_world_ended(*status) ? Need::kNothing : Need::kParts;
 }
 

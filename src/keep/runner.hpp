@@ -132,6 +132,8 @@ class Runner {
   void serve_question(const Descriptor& socket, const seal::Request& request);
   [[nodiscard]] Result<CheckpointId> await_commit(const seal::Request& request,
                                                   const DiskTier::Patience& patience);
+  [[nodiscard]] Result<int64_t> await_memory(const seal::Request& request,
+                                             const DiskTier::Patience& patience);
   [[nodiscard]] Result<int64_t> await_disk(const seal::Request& request,
                                            const DiskTier::Patience& patience);
   [[nodiscard]] Result<> reject(const seal::Request& request) const;
@@ -167,7 +169,7 @@ class Runner {
   std::optional<CheckpointId> last_seal_;    // by any rank of this node, even if it was skipped
   std::condition_variable committed_;
   bool told_of_roles_ = false;
-  bool told_of_one_copy_ = false;
+  std::optional<CheckpointId> with_one_copy_;  // the last whose second copy is the disk's
   bool watches_neighbours_ = false;
   std::atomic<bool> has_neighbour_left_ = false;
   News news_;

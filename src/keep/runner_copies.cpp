@@ -127,7 +127,7 @@ Result<Checksum> Runner::do_without_spare(const Copy& copy, const Result<>& spar
     settings_.disk->hurry(id);
     if (id <= store_.committed()) return tl::unexpected(spares.error());
     step([&] {
-      if (std::exchange(told_of_one_copy_, true)) return;
+      if (std::exchange(with_one_copy_, std::max(with_one_copy_, std::optional(id)))) return;
       on(
           Say{fmt::format("checkpoint {} goes to the disk at once, as does any other of which no "
                           "launcher takes a second copy: {}",

@@ -67,10 +67,9 @@ void Runner::serve_question(const Descriptor& socket, const seal::Request& reque
     return fail(PSET_TIMED_OUT, "checkpoint {} has not got there yet", request.number);
   };
   const Result<int64_t> reached =
-      request.verb == seal::Verb::kReject ? reject(request).map([] { return PSET_NO_VALUE; })
-      : request.verb == seal::Verb::kAwaitDisk
-          ? await_disk(request, patience)
-          : await_commit(request, patience).map([](CheckpointId id) { return id.number; });
+      request.verb == seal::Verb::kReject      ? reject(request).map([] { return PSET_NO_VALUE; })
+      : request.verb == seal::Verb::kAwaitDisk ? await_disk(request, patience)
+                                               : await_memory(request, patience);
   seal::send_last(socket,
                   encode(reached ? seal::Reply{PSET_OK, "", *reached}
                                  : seal::Reply{reached.error().status, reached.error().message}));
@@ -95,6 +94,21 @@ Result<CheckpointId> Runner::await_commit(const seal::Request& request,
     committed_.wait_for(lock, kPatienceInterval);
   }
   return world_is_over();
+}
+
+// A commit is safe only with two copies, of which one may be the disk's.
+Result<int64_t> Runner::await_memory(const seal::Request& request,
+                                     const DiskTier::Patience& patience) {
+  return await_commit(request, patience).and_then([&](CheckpointId id) -> Result<int64_t> {
+    bool has_one_copy = false;
+    step([&] { has_one_copy = with_one_copy_ >= id && id.version == set_.version; });
+    if (!has_one_copy || request.number == PSET_NO_VALUE) return id.number;
+    return settings_.disk->await_flush(id, patience).map_error([&](const Error& error) {
+      if (error.status != PSET_SYSTEM_ERROR) return error;
+      return Error{PSET_NOT_FOUND, fmt::format("checkpoint {} has only one copy, and {}", id.number,
+                                               error.message)};
+    });
+  });
 }
 
 Result<int64_t> Runner::await_disk(const seal::Request& request,

@@ -168,7 +168,7 @@ void Service::retire(std::shared_ptr<KeptWorld> world, KeptWorld::Need need) {
   world.reset();
 }
 
-// An ended world has no status until its last flush has succeeded or is given up. If all its copies
+// A world's status and pset flush wait until a flush has succeeded or failed. If all its copies
 // are gone, no node would notice that, so each such world has one launcher that looks after it.
 void Service::adopt_owed_flushes() {
   Result<admin::Status> status = read_log(settings_);

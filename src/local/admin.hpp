@@ -178,7 +178,7 @@ struct Status {
   bool has_results_at_stake = false;  // on some node, as while a rank that has left still runs
   bool declares_worlds = false;
   std::vector<WorldRecord> worlds;        // those that were asked for and exist, in byte order
-  std::vector<std::string> owed_flushes;  // the ended worlds whose last flush is still to come
+  std::vector<std::string> owed_flushes;  // the worlds whose debt some launcher must see to
   // The next six are of the world that was asked for by name, or of the only one of a job that
   // declares none.
   std::optional<InputMark> input;

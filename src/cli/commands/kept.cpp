@@ -175,6 +175,14 @@ struct RejectOptions {
   std::string reason;
 };
 
+bool has_gone_back(const admin::Status& status, Version from) {
+  const std::optional<Resume>& resume = status.flush.resume;
+  const bool has_memory =
+      status.in_memory && status.in_memory->fate == MemoryCheckpoint::Fate::kCommitted;
+  return status.world.set.version > from &&
+         (has_memory || (resume && resume->is_done && resume->chosen.world > from));
+}
+
 // Gives the number from which the world goes on.
 std::optional<int64_t> reject_in_job(const Context& context, const RejectOptions& options) {
   const Daemon daemon = find_job_or_name_folder(context);
@@ -185,8 +193,12 @@ std::optional<int64_t> reject_in_job(const Context& context, const RejectOptions
                             options.reason};
   const FlushNote note{.what = rejection, .world = world};
   status = must(call_patiently(daemon.dir, admin::Submit{.action = note, .world = world}));
-  for (; status.flush.is_rejecting; status = next_status(daemon, world, status)) {
-    if (!world.empty() && status.worlds.at(0).end)
+  // Until the world has gone back, another rejection would pass for a repeat of this one.
+  for (; status.flush.is_rejecting || !has_gone_back(status, rejection.world);
+       status = next_status(daemon, world, status)) {
+    const bool has_world_ended = !world.empty() && status.worlds.at(0).end;
+    if ((has_world_ended || status.ended || status.ending) && !status.flush.is_rejecting) break;
+    if (has_world_ended && !status.flush.owes())
       throw Failure(PSET_ENDED, "{} has ended; see pset reject --in", world);
   }
   const std::optional<Resume>& resume = status.flush.resume;

@@ -165,6 +165,14 @@ def test_a_trial_that_crashes_too_rejects_nothing(chain):
     assert found(chain.start()) == restored(20)
 
 
+def test_one_rejection_after_another_goes_back_twice(chain):
+    job = chain.start()
+    for number in 10, 20, 30:
+        flush(job, number)
+    assert [job.cluster.json("reject")["resumes_from"] for _ in range(2)] == [20, 10]
+    assert chain.on_disk() == [10]
+
+
 def test_commits_after_a_rejection_are_progress(chain):
     job = chain.start("--max-crashes", 3)
     flush(job, 10)

@@ -192,6 +192,18 @@ def test_a_world_that_is_ended_with_no_copy_left_gets_74(start):
     assert first.status() == 74
 
 
+def test_pset_flush_fails_for_a_world_that_has_lost_every_copy(start):
+    job = flush_all(start(), 10)
+    job.members[0].commit(20)
+    holders = job.holders_of(20)
+    (job.node,) = {0, 1, 2} - holders
+    job.pset("drain", job.node)  # so that the world can't start there
+    for node in holders:
+        os.kill(job.world.launcher_pid(node), signal.SIGKILL)
+    failed = job.pset("flush", "m.00")
+    assert failed.returncode == 1 and "no live node has rank 0's files" in failed.stderr
+
+
 def test_pset_flush_without_a_name_flushes_every_world(start, folder):
     job = flush_all(start(), 10)
     for member in job.members[:2]:

@@ -1,5 +1,6 @@
 """A checkpoint in memory outlives moves and passing trouble, while any live node has a copy."""
 
+import json
 import os
 import signal
 import subprocess
@@ -447,3 +448,7 @@ def test_a_commit_that_no_spare_takes_is_flushed_at_once(start_job, preload):
     job.commit(20)
     job.await_error("checkpoint 20 goes to the disk at once")
     job.await_log("checkpoint 20 is flushed to disk")
+    job.order("echo 30 >$PSET_KEEP/next/state; pset keep 30 --wait memory;"
+              " pset kept --json >seen.$PSET_WORLD_RANK; touch waited.$PSET_WORLD_RANK")
+    eventually((job.cluster.folder / "waited.0").exists)
+    assert json.loads((job.cluster.folder / "seen.0").read_text())["flushed"] == 30
