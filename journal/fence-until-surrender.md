@@ -16,7 +16,7 @@ Nearly all of the work was in finding the sound nodes that would never have repo
 | Its slots were ousted before they had run a rank | The same, since it goes by the log's list and not by a world's lease |
 | Its launcher was killed and started again | The new launcher gives that word, unless a process on the node has outlived SIGKILL |
 | It has rebooted, as after a power cut of all nodes | The departure with that cause clears it |
-| Its world was ended, and the ranks use their grace | The coordinator leaves it out of `Ousted::to_fence` |
+| Its world was ended, and the ranks use their grace | The coordinator leaves it out of `Ousted::to_fence`, and the waiver for the node's other worlds does not wait for those ranks |
 | The job had no command at that time | The same. The first launcher with a command also clears what a log of format 8 has left |
 
 A node whose launcher was killed and is not started again is fenced. Nobody there can say that its ranks are gone.

@@ -124,8 +124,10 @@ class Machine {
     std::optional<CheckpointId> skipped;  // the highest
   };
 
-  template <class Doomed>
-  void drop_if(Doomed is_doomed);
+  static constexpr const char* kMisfit = "ranks of the world have changed their sets";
+
+  [[nodiscard]] static std::string describe_lack(CheckpointId id, const std::string& why);
+  void drop_if(const std::function<bool(const Part&)>& is_doomed);
   void give_inventory();
   void begin_fetching(const std::vector<std::string_view>& parts);
   void end_fetching();
@@ -140,12 +142,14 @@ class Machine {
   [[nodiscard]] std::optional<Address> buddy_of(uint32_t rank) const;
   void start_transfers();
   void repaired(std::optional<Transfer>& repair, const Result<Checksum>& checksum);
+  [[nodiscard]] std::string explain_wait() const;
+
+  // These are in machine_rounds.cpp.
   [[nodiscard]] std::optional<Message> subtree_report() const;
   [[nodiscard]] std::optional<Message> subtree_roll_call() const;
   void report();
   void settle(const Message& verdict);
   void begin_roll_call();
-  [[nodiscard]] std::string explain_wait() const;
 
   World world_;
   Holdings holdings_;

@@ -74,6 +74,7 @@ void WorldLease::follow(const View& view) {
   // attempt. The end may have ousted them.
   if (is_declared_ && has_world_ended(view, set_->id.name)) {
     if (!std::exchange(has_ended_, true)) has_lost_slot_ = owes_surrender_ = true;
+    ledger_.note_ended(set_->id.name);
     return;
   }
   if (!newest || std::exchange(followed_, newest->id.version) != newest->id.version) {

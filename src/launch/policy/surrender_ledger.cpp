@@ -9,12 +9,26 @@ void SurrenderLedger::owe(Index after, Index through) {
   owed_ = Surrender{std::min(before.after, after), std::max(before.through, through)};
 }
 
-bool SurrenderLedger::is_clear_through(Index index) const {
-  return std::ranges::all_of(seated_, [&](const auto& world) { return world.second >= index; });
+void SurrenderLedger::note_ended(const std::string& world) {
+  if (seated_.contains(world)) ended_.insert(world);
+}
+
+void SurrenderLedger::note_ranks_gone(const std::string& world) {
+  seated_.erase(world);
+  ended_.erase(world);
+}
+
+bool SurrenderLedger::needs_fence(Index index) const {
+  return std::ranges::any_of(seated_, [&](const auto& world) {
+    return world.second < index && !ended_.contains(world.first);
+  });
 }
 
 std::optional<Surrender> SurrenderLedger::take() {
-  if (!owed_ || !is_clear_through(owed_->through)) return std::nullopt;
+  if (!owed_) return std::nullopt;
+  for (const auto& [world, index] : seated_) {
+    if (index < owed_->through) return std::nullopt;
+  }
   return std::exchange(owed_, std::nullopt);
 }
 

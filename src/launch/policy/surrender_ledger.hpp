@@ -7,6 +7,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "directory/request.hpp"
@@ -17,17 +18,20 @@ class SurrenderLedger {
  public:
   // The world has ranks here, or is about to. No entry up to `index` has ousted any of them.
   void note_seated(const std::string& world, Index index) { seated_[world] = index; }
-  void note_ranks_gone(const std::string& world) { seated_.erase(world); }
+  // Its ranks will have no successors, and may take a grace to go.
+  void note_ended(const std::string& world);
+  void note_ranks_gone(const std::string& world);
   // Entries after `after` and up to `through` have ousted the ranks of a world that has none left.
   void owe(Index after, Index through);
 
-  // No rank is left that an entry up to `index` may have ousted.
-  [[nodiscard]] bool is_clear_through(Index index) const;
+  // Some rank is left that an entry up to `index` may have ousted, and that may get a successor.
+  [[nodiscard]] bool needs_fence(Index index) const;
   // All that is owed, once, as soon as no other world's ranks stand against it.
   [[nodiscard]] std::optional<Surrender> take();
 
  private:
   std::map<std::string, Index> seated_;
+  std::set<std::string> ended_;  // of those worlds
   std::optional<Surrender> owed_;
 };
 

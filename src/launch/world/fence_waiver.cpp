@@ -39,7 +39,7 @@ void FenceWaiver::serve(Time now) {
   std::ignore = request_.take();
   const std::optional<UnfencedNode>& own = daemon_.notice().fence.own;
   due_ = own ? std::min(due_, now + kPause) : kNever;
-  if (!own || now < due_ || request_.is_out() || !ledger_.is_clear_through(own->last)) return;
+  if (!own || now < due_ || request_.is_out() || ledger_.needs_fence(own->last)) return;
   due_ = kNever;
   request_.try_start([dir = plan_.dir, own = *own] { return waive(dir, own.node, own.last); });
 }
@@ -53,8 +53,7 @@ void FenceWaiver::finish() {
     daemon_.serve(now);
   }
   const std::optional<UnfencedNode>& own = daemon_.notice().fence.own;
-  if (own && ledger_.is_clear_through(own->last))
-    std::ignore = waive(plan_.dir, own->node, own->last);
+  if (own && !ledger_.needs_fence(own->last)) std::ignore = waive(plan_.dir, own->node, own->last);
 }
 
 }  // namespace pset::launch

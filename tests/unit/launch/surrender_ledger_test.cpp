@@ -20,6 +20,16 @@ TEST(SurrenderLedger, ALoneWorldSurrendersAtOnce) {
   EXPECT_FALSE(ledger.take());
 }
 
+TEST(SurrenderLedger, AnEndedWorldsRanksHoldUpTheSurrenderButNeedNoFence) {
+  SurrenderLedger ledger;
+  ledger.note_seated("a", Index(3));
+  ledger.owe(Index(3), Index(9));
+  EXPECT_TRUE(ledger.needs_fence(Index(9)));
+  ledger.note_ended("a");
+  EXPECT_FALSE(ledger.needs_fence(Index(9)));
+  EXPECT_FALSE(ledger.take());
+}
+
 class SharedNode {
  public:
   explicit SharedNode(uint32_t seed) : dice_(seed) {
