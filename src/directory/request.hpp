@@ -259,14 +259,21 @@ struct Surrender {
   PSET_FIELDS(after, through, node)
 };
 
-// A launcher's word that --fence-command has succeeded for these nodes, and was started after the
-// entry `through`. A later entry may have ousted other ranks there.
+// A launcher's word on the fence for these nodes, as of the entry `through`. A later entry may have
+// ousted other ranks there.
 struct NodesFenced {
+  enum class How : uint8_t {
+    kDone,      // --fence-command has succeeded
+    kNeedless,  // the node's own launcher has found those ranks gone
+    kBegun      // the command is about to run, so from now on only kDone counts
+  };
+
   Bitmap nodes;
   Index through;
-  bool by_itself = false;  // no command has run: the node's own launcher has found those ranks gone
+  How how = How::kDone;
   bool operator==(const NodesFenced&) const = default;
-  PSET_FIELDS(nodes, through, by_itself)
+  [[nodiscard]] bool valid() const { return how <= How::kBegun; }
+  PSET_FIELDS(nodes, through, how)
 };
 
 // How many slots the launcher of the request's node has, so that later nodes can number theirs.

@@ -16,8 +16,9 @@ struct UnfencedNode {
   NodeId node;
   Index first;  // the entries that have ousted ranks which may still be there lie in this range
   Index last;
-  bool is_lost = false;  // the job has given the node up, so no report is to be waited for
-  PSET_FIELDS(node, first, last, is_lost)
+  bool is_lost = false;          // the job has given the node up, so no report is to be waited for
+  bool is_being_fenced = false;  // a command may act on it at any moment, whatever it reports
+  PSET_FIELDS(node, first, last, is_lost, is_being_fenced)
 };
 
 class UnfencedNodes {
@@ -40,6 +41,7 @@ class UnfencedNodes {
     PSET_ALL_FIELDS(first, last)
   };
 
+  void note_word(NodeId node, const NodesFenced& word);
   void note_launcher(NodeId node, bool fences);
   // The ranks that the entries after `after` and up to `through` have ousted can write no more.
   void settle(NodeId node, Index after, Index through);
@@ -47,9 +49,10 @@ class UnfencedNodes {
   std::map<NodeId, Oustings> oustings_;
   Bitmap lost_;  // of those nodes
   Bitmap fencers_;
+  Bitmap being_fenced_;  // of the nodes with oustings
 
  public:
-  PSET_ALL_FIELDS(oustings_, lost_, fencers_)
+  PSET_ALL_FIELDS(oustings_, lost_, fencers_, being_fenced_)
 };
 
 }  // namespace pset

@@ -356,8 +356,10 @@ std::vector<Event> Replay::explain(const Change& change) const {
          kOperator);
   }
   for (const NodesFenced& fenced : change.fenced) {
-    const char* what =
-        fenced.by_itself ? " needs no fence, since its old ranks are gone" : " fenced";
+    const char* what = fenced.how == NodesFenced::How::kDone ? " fenced"
+                       : fenced.how == NodesFenced::How::kBegun
+                           ? " to be fenced"
+                           : " needs no fence, since its old ranks are gone";
     note(EventKind::kControl, name_nodes(fenced.nodes) + what, kLauncher, fenced.nodes);
   }
   if (const std::optional<Drain>& drain = change.drain) {

@@ -34,7 +34,7 @@ std::optional<End> FenceCommand::serve(Time now) {
     failing_since_ = kNever;
   } else if (daemon_.is_current() && !owes_entry_ && now >= paused_until_ &&
              !(has_succeeded_ && due.nodes == covered_.nodes)) {
-    start(std::move(due));
+    due.is_announced ? start(std::move(due)) : announce(now, due.nodes);
   }
   return std::nullopt;
 }
@@ -47,12 +47,22 @@ FenceCommand::Due FenceCommand::find_due(Time now) {
   for (const auto& [name, unfenced] : notice.fence.hosts) {
     const std::pair key(unfenced.node, unfenced.first);
     const Duration waited = waited_[key] = notice.in_touch ? before[key] + step : Duration();
-    if (!unfenced.is_lost && waited < kTimeoutsToReport * plan_.frozen_limit) continue;
+    const bool is_overdue = waited >= kTimeoutsToReport * plan_.frozen_limit;
+    if (!unfenced.is_lost && !unfenced.is_being_fenced && !is_overdue) continue;
+    due.is_announced = due.is_announced && unfenced.is_being_fenced;
     due.nodes.nodes.set(unfenced.node);
     due.nodes.through = std::max(due.nodes.through, unfenced.last);
     due.hosts += (due.hosts.empty() ? "" : " ") + name;
   }
   return due;
+}
+
+void FenceCommand::announce(Time now, NodesFenced nodes) {
+  std::ignore = announcement_.take();
+  if (announcement_.is_out() || now < announce_at_) return;
+  announce_at_ = now + kRetryPause / 10;
+  nodes.how = NodesFenced::How::kBegun;
+  submit(announcement_, plan_.dir, {nodes});
 }
 
 void FenceCommand::start(Due due) {

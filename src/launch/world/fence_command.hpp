@@ -2,7 +2,8 @@
 // success. New ranks on every node wait until the log has no unfenced node left.
 //
 // A lost node is fenced at once. Any other gets some time to report its ranks gone, as a sound one
-// does within moments: see fence_waiver.hpp.
+// does within moments: see fence_waiver.hpp. The log hears of a command before it starts, or a node
+// that reported meanwhile could get new ranks, and then be fenced.
 #pragma once
 
 #include "launch/policy/options.hpp"
@@ -28,10 +29,12 @@ class FenceCommand {
  private:
   struct Due {
     NodesFenced nodes;
-    std::string hosts;  // their names
+    std::string hosts;         // their names
+    bool is_announced = true;  // the log has them all as being fenced
   };
 
   [[nodiscard]] Due find_due(Time now);
+  void announce(Time now, NodesFenced nodes);
   void start(Due due);
   [[nodiscard]] std::optional<End> note_failure(Time now, const std::string& how);
   void log_success(Time now);
@@ -46,6 +49,8 @@ class FenceCommand {
   Due covered_;  // by the last command that was started
   bool has_succeeded_ = false;
   bool owes_entry_ = false;
+  Errand<Result<>> announcement_;
+  Time announce_at_;
   Errand<Result<>> request_;
   Time paused_until_;
   Time failing_since_ = kNever;

@@ -28,7 +28,7 @@ bool has_undying_process() {
 
 Result<> waive(const std::filesystem::path& dir, NodeId self, Index through) {
   if (has_undying_process()) return fail(PSET_CONFLICT, "a process has outlived SIGKILL");
-  NodesFenced word{.through = through, .by_itself = true};
+  NodesFenced word{.through = through, .how = NodesFenced::How::kNeedless};
   word.nodes.set(self);
   return admin::call(dir, admin::Submit{word}, kCallLimit).map([](const auto& /*status*/) {});
 }
@@ -38,7 +38,7 @@ Result<> waive(const std::filesystem::path& dir, NodeId self, Index through) {
 void FenceWaiver::serve(Time now) {
   std::ignore = request_.take();
   const std::optional<UnfencedNode>& own = daemon_.notice().fence.own;
-  due_ = own ? std::min(due_, now + kPause) : kNever;
+  due_ = own && !own->is_being_fenced ? std::min(due_, now + kPause) : kNever;
   if (!own || now < due_ || request_.is_out() || ledger_.needs_fence(own->last)) return;
   due_ = kNever;
   request_.try_start([dir = plan_.dir, own = *own] { return waive(dir, own.node, own.last); });

@@ -56,6 +56,21 @@ TEST_F(Unfenced, TheJobsFirstCommandIsNotRunForTheLossesOfAnOlderLog) {
   EXPECT_TRUE(is_unfenced());
 }
 
+TEST_F(Unfenced, OnlyItsSuccessCountsOnceACommandHasBegun) {
+  start_launcher_with_command(NodeId(0));
+  oust(5, Cause::kNodeSilent);
+  NodesFenced word = due();
+  word.how = NodesFenced::How::kBegun;
+  fence(word);
+  surrender(2, 6);
+  word.how = NodesFenced::How::kNeedless;
+  fence(word);
+  unfenced.note_departure(kNode, Cause::kNodeRebooted);
+  EXPECT_TRUE(listed().is_being_fenced);
+  fence(due());
+  EXPECT_FALSE(is_unfenced());
+}
+
 TEST_F(Unfenced, ARebootedNodeIsNot) {
   start_launcher_with_command(NodeId(0));
   oust(5, Cause::kNodeRebooted);
