@@ -63,7 +63,9 @@ void Deposits::serve(Link& link, const Deposit& offered) {
   for (const fs::path& folder : {store_.root().parent_path(), store_.root()})
     mkdir(folder.c_str(), 0700);
   const fs::path draft = store_.new_draft();
-  const Intake intake{part, store_.streams(), settings_.spares_ranks, store_.world()};
+  const Intake intake{part, store_.streams(),
+                      offered.has_buddies ? settings_.spares_guests : settings_.spares_ranks,
+                      store_.world()};
   const Result<> taken = receive_folder(link, draft, intake).and_then([&](Taken files) {
     return install(draft, offered, {files.checksum, offered.roles, {link.peer()}, files.footprint});
   });

@@ -45,6 +45,11 @@ uint64_t KeptWorld::owed_to_ranks(uint64_t footprint, bool counts_written) const
   return runner ? runner->owed_to_ranks(footprint, counts_written) : 0;
 }
 
+uint64_t KeptWorld::owed_to_guests(uint64_t footprint) const {
+  const auto runner = deposits_->has_world() ? present() : nullptr;
+  return runner ? runner->owed_to_guests(footprint) : 0;
+}
+
 void KeptWorld::take_disk_lines(std::vector<std::string>& lines) {
   if (!disk_) return;
   for (const std::string& line : disk_->take_lines())

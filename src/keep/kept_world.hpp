@@ -65,6 +65,8 @@ class KeptWorld {
   void serve_peer(Link& link, const Request& request);
   // As Runner::owed_to_ranks(), or 0 if the world does not run here.
   [[nodiscard]] uint64_t owed_to_ranks(uint64_t footprint, bool counts_written) const;
+  // Likewise, as Runner::owed_to_guests().
+  [[nodiscard]] uint64_t owed_to_guests(uint64_t footprint) const;
   void take_disk_lines(std::vector<std::string>& lines);
   // Frees what is outdated of a world that does not run here. It asks the daemon.
   [[nodiscard]] Need sweep();

@@ -40,6 +40,8 @@ class Runner {
   // The memory that this world's ranks here will yet take. `footprint` is a guess for ranks that
   // have sealed nothing. With `counts_written` it looks at what they have written, which is slower.
   [[nodiscard]] uint64_t owed_to_ranks(uint64_t footprint, bool counts_written) const;
+  // The same for the second copies of as many other ranks.
+  [[nodiscard]] uint64_t owed_to_guests(uint64_t footprint) const;
   [[nodiscard]] const std::filesystem::path& homes() const { return homes_; }
 
   // As those of KeptWorld.

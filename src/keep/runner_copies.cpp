@@ -155,7 +155,8 @@ Result<Checksum> Runner::receive(Link& link, const Put& put) {
 // Each rank of ours will come to hold two checkpoints: the committed one and its next. A copy that
 // took that memory would get a rank killed while it writes.
 uint64_t Runner::owed_to_ranks(uint64_t footprint, bool counts_written) const {
-  std::map<uint32_t, std::vector<uint64_t>> held;  // footprints by rank, the newest last
+  footprint = std::min(footprint, settings_.limit_bytes);  // the files may be a larger world's
+  std::map<uint32_t, std::vector<uint64_t>> held;          // footprints by rank, the newest last
   for (const auto& [part, checksum] : store_.holdings()) {
     if (cast_.at_start.contains(part.rank)) held[part.rank].push_back(store_.find(part).footprint);
   }
@@ -169,6 +170,19 @@ uint64_t Runner::owed_to_ranks(uint64_t footprint, bool counts_written) const {
     owed -= std::min({owed, written, held[rank].empty() ? footprint : held[rank][0]});
   }
   return owed;
+}
+
+uint64_t Runner::owed_to_guests(uint64_t footprint) const {
+  std::map<uint32_t, uint64_t> newest;  // the footprints of our ranks
+  uint64_t taken = 0;
+  for (const auto& [part, checksum] : store_.holdings()) {
+    const uint64_t bytes = store_.find(part).footprint;
+    cast_.at_start.contains(part.rank) ? newest[part.rank] = bytes : taken += bytes;
+  }
+  uint64_t share =
+      (cast_.at_start.size() - newest.size()) * std::min(footprint, settings_.limit_bytes);
+  for (const auto& [rank, bytes] : newest) share += bytes;
+  return 2 * share - std::min(2 * share, taken);
 }
 
 }  // namespace pset::keep

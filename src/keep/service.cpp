@@ -22,6 +22,7 @@ Service::Service(Settings settings, std::filesystem::path root, uint32_t slots,
       make_disk_(std::move(make_disk)),
       streams_(std::make_shared<Streams>(slots)) {
   settings_.spares_ranks = std::bind_front(&Service::spares_ranks, this);
+  settings_.spares_guests = std::bind_front(&Service::spares_guests, this);
   settings_.launchers = std::make_shared<LauncherCache>();
 }
 
@@ -114,6 +115,12 @@ bool Service::spares_ranks(uint64_t footprint, uint64_t bytes_left) const {
     return owed <= bytes_left;
   };
   return suffices(false) || suffices(true);
+}
+
+bool Service::spares_guests(uint64_t footprint, uint64_t bytes_left) const {
+  uint64_t owed = 0;
+  for (const auto& world : all()) owed += world->owed_to_guests(footprint);
+  return owed <= bytes_left && spares_ranks(footprint, bytes_left - owed);
 }
 
 bool Service::has_job_ended() const {

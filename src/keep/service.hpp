@@ -51,6 +51,7 @@ class Service {
   void serve_peer(Link& link, const Envelope& envelope);
   // As in Settings.
   [[nodiscard]] bool spares_ranks(uint64_t footprint, uint64_t bytes_left) const;
+  [[nodiscard]] bool spares_guests(uint64_t footprint, uint64_t bytes_left) const;
 
   // These run on a thread of their own.
   void sweep();

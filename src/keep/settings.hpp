@@ -30,6 +30,8 @@ struct Settings {
   DiskTier* disk = nullptr;  // with --flush
   // As in Intake, for the ranks of all worlds on this node.
   std::function<bool(uint64_t footprint, uint64_t bytes_left)> spares_ranks;
+  // The same, with room too for as many second copies as the node has ranks.
+  std::function<bool(uint64_t footprint, uint64_t bytes_left)> spares_guests;
   std::shared_ptr<LauncherCache> launchers;
 };
 

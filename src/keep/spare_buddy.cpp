@@ -38,7 +38,8 @@ Result<std::optional<Checksum>> SpareBuddy::copy(const Part& part, Fallback fall
     spares = rank_spares(*settings_.launchers->get(settings_, {}), has_buddies, entry.peers);
   spares.resize(std::min(spares.size(), kMostSparesTried));
 
-  const Deposit offered{part, entry.roles, store_.committed(), Version(world_.value - 1), true};
+  const Deposit offered{part, entry.roles, store_.committed(), Version(world_.value - 1),
+                        true, has_buddies};
   Result<std::optional<Checksum>> outcome;
   size_t silences = 0;
   for (const Address spare : spares) {

@@ -43,7 +43,8 @@ struct Deposit {
   Version left;            // no world up to this one can go on
   // It is from a running world, which has dropped the rank's older parts but for `committed`.
   bool is_running = false;
-  PSET_FIELDS(part, roles, committed, left, is_running)
+  bool has_buddies = false;  // that world can keep the copy itself, so it must crowd out no other
+  PSET_FIELDS(part, roles, committed, left, is_running, has_buddies)
 };
 
 // From a launcher that is receiving this part, and has a stream to spare. It goes on to order
