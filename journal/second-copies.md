@@ -25,6 +25,6 @@ These were decided by reading and by the cases. None was timed against its rival
 
 ## What is left
 
-With `--flush`, a commit that no spare has taken has one copy until its flush is done. A wait for memory succeeds in that time.
+With `--flush`, a commit that no spare has taken has one copy until its flush is done. A wait for memory waits for that flush, but the commit before it is gone from memory.
 
 The room for a node's own ranks assumes that a commit frees its predecessor. A flush may hold that part for longer.
