@@ -26,6 +26,8 @@ The Slurm script asks the same state at the time limit, and does not wait for th
 The first rule was that a commit answers a warning. It failed its own case at once. The model answered the warning, committed and exited with 75, and its node was lost in the second for which a launcher waits for a signal of its own.
 The restart had no warning, and ran on. A commit can also have been under way before the warning. So a warning stands until the second commit. To keep it until the allocation's end would be simpler, but a program that means "write a checkpoint" by SIGUSR1 would then get it at every restart.
 
+A model tester then showed that a program which answers by an exit that restarts it would be warned until `--max-crashes` ended the job. The launchers know how the attempt ended, and now pass nothing on after an exit or an abort with the same members. For a handler that dies in another way, the log passes a warning on once, and again only after a loss of members.
+
 I also meant to log every warning that a launcher gets. One that comes between two attempts to a single launcher would then have reached all ranks, where it had reached only that node's. It is now logged when the next ranks start.
 
 ## What is left

@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <poll.h>
+#include <sysexits.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -13,7 +14,7 @@
 // libpset has it for this library alone; see client/mpi_exports.cpp.
 extern "C" void pset_call_before_detach(void (*wait)());
 
-// All of this but `stay_at_exit` may run in the signal's handler.
+// All of this but what an exit calls may run in the signal's handler.
 namespace pset::mpi {
 namespace {
 
@@ -64,10 +65,20 @@ void on_sigterm(int /*signal*/) {
   if (duties == 0) await_death();
 }
 
+bool is_asked_to_exit() {
+  return board->is_leaving || (was_signalled != nullptr && *was_signalled);
+}
+
+// The exit itself may never come, if another rank hangs until the scheduler kills them all.
+void note_exit(int status, void* /*unused*/) {
+  if (::getpid() == rank_pid && status == EX_TEMPFAIL && is_asked_to_exit())
+    entry->asks_for_requeue = true;
+}
+
 void stay_at_exit() {
   if (::getpid() != rank_pid) return;
   if (is_terminated()) return await_death();
-  if (!board->is_leaving && (was_signalled == nullptr || !*was_signalled)) return;
+  if (!is_asked_to_exit()) return;
   std::fflush(nullptr);
   const Clock::time_point began = Clock::now();
   while (!may_die(began)) ::poll(nullptr, 0, kLookIntervalMs);
@@ -82,7 +93,9 @@ void put_off_death(RankBoard& shared, RankEntry& own) {
   using Follow = const std::atomic<bool>*();
   if (void* const follow = ::dlsym(RTLD_DEFAULT, "pset_follow_sigterm"))
     was_signalled = reinterpret_cast<Follow*>(follow)();
+  own.asks_for_requeue = false;
   std::atexit(stay_at_exit);
+  ::on_exit(note_exit, nullptr);          // so this runs first
   pset_call_before_detach(stay_at_exit);  // as a destructor does on the way out of main()
   if (current_handler() == SIG_DFL) std::signal(SIGTERM, on_sigterm);
 }

@@ -105,6 +105,9 @@ void Directory::apply_world_version(WorldRecord& world, const SetPointer& before
   const SetPointer after = view_.find(world.name());
   const bool is_harmless = has_lost_only_finished(*this, world.state, before, after);
   world.state.note_version(is_harmless);
+  // An attempt that loses members has had no chance to answer what it inherited.
+  if (!is_harmless && before && after && before->members.runs() != after->members.runs())
+    world.state.signs.inherited = {};
   // A node that has only just come into the set runs none of the world's ranks.
   if (is_harmless) world.state.dispensable.merge(nodes_in(*this, after) - nodes_in(*this, before));
   if (after && after->members.size() != 0 && declares_worlds()) world.ranks = after->members.size();

@@ -59,8 +59,10 @@ void EndSigns::note_commit(Duration before) {
 }
 
 EndSigns EndSigns::passed_on(Duration time) const {
-  const LoggedWarnings standing =
-      time - unanswered.time < kLifeOfAWarning ? unanswered : LoggedWarnings();
+  // If a warning has ended two attempts with no loss of members, that is the program's answer.
+  const bool is_first_try = inherited.empty() || inherited.time < unanswered.time;
+  const bool stands = is_first_try && time - unanswered.time < kLifeOfAWarning;
+  const LoggedWarnings standing = stands ? unanswered : LoggedWarnings();
   return {.unanswered = standing,
           .inherited = standing,
           .was_warned = !standing.empty(),

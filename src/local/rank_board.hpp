@@ -25,7 +25,8 @@ struct RankEntry {
   std::atomic<uint64_t> rebuilds;
   // It would have died of SIGTERM, or has called exit() since, and waits for `may_go`.
   std::atomic<bool> is_done;
-  std::array<HeldPlace, 64> places;  // one for each open handle
+  std::atomic<bool> asks_for_requeue;  // that call of exit() had the status 75
+  std::array<HeldPlace, 64> places;    // one for each open handle
 };
 
 struct RankBoard {

@@ -10,6 +10,7 @@
  * stuck     rank 2 polls for ever, as a call that no revocation ends would
  * saves     the ranks below the second argument answer SIGTERM with a commit, and the others die
  * exits     as "saves", but the others catch it and exit
+ * requeues  as "exits", with 75
  * closes    as "saves", but the others have closed their handles
  * fails     ranks 2 and 3 leave, and rank 2 exits with 5
  * early     the ranks from the second argument on exit with 0 before they attach
@@ -82,11 +83,11 @@ static void note_signal(int signal) { last_signal = signal; }
 
 static int save_at_sigterm(pset_process* me, pset_mpi* mpi) {
   if (meet(me) != PSET_OK) return 1;
-  if (world_rank < number || plays("exits")) signal(SIGTERM, note_signal);
+  if (world_rank < number || plays("exits") || plays("requeues")) signal(SIGTERM, note_signal);
   if (world_rank >= number && plays("closes")) pset_mpi_close(mpi);
   dprintf(1, "rank %d awaits SIGTERM\n", world_rank);
   while (last_signal == 0) usleep(10000);
-  if (world_rank >= number) return 0;
+  if (world_rank >= number) return plays("requeues") ? 75 : 0;
   write_results();
   fflush(stdout);
   const pset_status status = pset_commit(me, "coupled", 1, 7, PSET_FOREVER, NULL);
@@ -115,7 +116,8 @@ int main(int argc, char** argv) {
     MPI_Comm_rank(all, &rank);
     MPI_Comm_size(all, &size);
     dprintf(1, "rank %d is one of %d\n", world_rank, size);
-    if (plays("saves") || plays("exits") || plays("closes")) return save_at_sigterm(me, mpi);
+    if (plays("saves") || plays("exits") || plays("requeues") || plays("closes"))
+      return save_at_sigterm(me, mpi);
     if (plays("stuck") && world_rank == 2) poll_for_ever();
     if (plays("last") || plays("meet")) {
       if (hand_over_last_cell(me, all) != MPI_SUCCESS) continue;

@@ -31,7 +31,7 @@ std::set<SlotWarning> warnings_in(const LoggedWarnings& logged, std::span<const 
 }  // namespace
 
 void AskedWarnings::begin(const World& world) {
-  parts_ = {std::move(parts_[1]), Part{world.restarts, world.local}};
+  parts_ = {std::move(parts_[1]), Part{world.restarts, world.local, world.follows_answer}};
 }
 
 std::set<SlotWarning> AskedWarnings::take(const WorldState& state) {
@@ -51,8 +51,10 @@ std::set<SlotWarning> AskedWarnings::take(const WorldState& state) {
     if (part.restarts + 1 == state.restarts)
       take_from(part, state.earlier_signal_count, state.earlier_signals);
   }
-  // In place, most ranks outlive their attempt, and have had their warnings.
-  if (Part& last = parts_[1]; last.restarts == state.restarts && !state.in_place) {
+  // In place, most ranks outlive their attempt, and have had their warnings. An exit or an abort
+  // may be the program's answer, which it would then give again.
+  if (Part& last = parts_[1];
+      last.restarts == state.restarts && !state.in_place && !last.follows_answer) {
     for (const SlotWarning& owed : warnings_in(state.signs.inherited, last.ranks)) {
       if (last.inherited.insert(owed).second) found.insert(owed);
     }

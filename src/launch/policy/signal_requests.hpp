@@ -26,6 +26,7 @@ class AskedWarnings {
   struct Part {
     uint64_t restarts = 0;
     std::vector<LocalRank> ranks;
+    bool follows_answer = false;  // as in World
     uint64_t taken = 0;
     std::set<SlotWarning> inherited;  // that have been returned
   };

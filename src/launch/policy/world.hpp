@@ -54,6 +54,7 @@ struct World {
   View view;                          // at its meeting
   std::function<View()> latest_view;  // for any thread
   uint32_t root_port = 0;             // as in the log's Met
+  bool follows_answer = false;        // the ranks ended the last attempt themselves, with no loss
   bool is_last_chance = false;        // see Crashes::is_last_chance()
 
   [[nodiscard]] uint32_t size() const { return in_place ? in_place->size : nodes.size(); }

@@ -23,10 +23,16 @@ void EndWatch::begin(Time now, const SetName& attempt) {
   quiet_for_ = {};
 }
 
+// A warning that finds no ranks is told when the next ones start. But a spare's would be dropped as
+// one for ranks that ran elsewhere, and those may have been lost just before it came.
 void EndWatch::note_warning(int warning) {
-  if (attempt_.name.empty()) return;
-  was_warned_ = true;
-  untold_.insert({attempt_, {Kind::kWarned, warning}});
+  const WorldState& state = daemon_.notice().state_of(plan_.set);
+  if (crew_.has_living_ranks() && !attempt_.name.empty()) {
+    was_warned_ = true;
+    untold_.insert({attempt_, {Kind::kWarned, warning}});
+  } else if (state.current && state.set != attempt_ && !crew_.has_ranks()) {
+    untold_.insert({state.set, {Kind::kWarned, warning}});
+  }
 }
 
 // If the signal is slow to spread, the world may have restarted in its midst, and the new ranks
@@ -37,15 +43,23 @@ void EndWatch::note_signal(Time now) {
     ask_for_requeue();
 }
 
+// In place, a rank's exit waits for all other ranks.
+bool EndWatch::has_exit_with_75() const {
+  const auto is_exiting = [](const RankEntry& rank) { return rank.asks_for_requeue.load(); };
+  return crew_.has_exit_with(EX_TEMPFAIL) ||
+         (plan_.in_place &&
+          std::ranges::any_of(std::span(plan_.board->ranks).first(plan_.slots), is_exiting));
+}
+
 void EndWatch::ask_for_requeue() {
   if (!std::exchange(has_asked_for_requeue_, true))
     untold_.insert({attempt_, {Kind::kRequeueAsked}});
 }
 
 void EndWatch::serve(Time now, bool is_overdue) {
-  if (attempt_.name.empty()) return;
+  if (attempt_.name.empty()) return tell(now);
   was_warned_ = was_warned_ || logged().signs.was_warned;
-  if ((are_ranks_asked() || was_warned_) && crew_.has_exit_with(EX_TEMPFAIL)) ask_for_requeue();
+  if ((are_ranks_asked() || was_warned_) && has_exit_with_75()) ask_for_requeue();
   follow_seal(now, is_overdue);
   tell(now);
 }
@@ -65,9 +79,11 @@ void EndWatch::follow_seal(Time now, bool is_overdue) {
     if (std::exchange(written_, written) != written) quiet_for_ = {};
   }
   const bool is_writing = waits && quiet_for_ < plan_.policy.grace;
-  facts_ = {.is_saving = (has_sealed || is_writing) && !signs.is_seal_given_up,
+  // A dispensable node has no rank left that could seal, and may be gone.
+  const bool may_commit = !signs.is_seal_given_up && logged().dispensable.empty();
+  facts_ = {.is_saving = (has_sealed || is_writing) && may_commit,
             .do_others_wait = signs.is_grace_over};
-  crew_.await_seals(!signs.is_seal_given_up);
+  crew_.await_seals(may_commit);
 
   const auto tell_if = [&](bool holds, Kind kind) {
     if (holds && signs.is_news({}, {kind}) && logged().set == attempt_)

@@ -36,6 +36,7 @@ class EndWatch {
   // Empty unless the log's last attempt is ours.
   [[nodiscard]] const WorldState& logged() const;
   [[nodiscard]] bool are_ranks_asked() const { return is_signalled_ || logged().is_winding_down(); }
+  [[nodiscard]] bool has_exit_with_75() const;
   void ask_for_requeue();
   void follow_seal(Time now, bool is_overdue);
   void tell(Time now);

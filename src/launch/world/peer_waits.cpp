@@ -13,6 +13,8 @@ bool PeerWaits::serve(Time now) {
   const Duration elapsed = timer_.lap(now);
   const supervision::Notice& notice = daemon_.notice();
   const WorldState& logged = notice.state_of(plan_.set);
+  // In place the world's nodes are unknown here, and no rank hears of a loss after the job's end.
+  if (plan_.in_place && notice.unreported) return have_ranks_fallen_quiet(now, elapsed);
   if (plan_.in_place || logged.set != world_.set) {
     in_init_for_ = deserted_for_ = {};
     return false;

@@ -313,9 +313,7 @@ void WorldRunner::complete(Event& event) {
 }
 
 void WorldRunner::complete(Signalled& signalled) {
-  // One that finds no ranks is told when the next ones start.
-  if (is_warning(signalled.signal) && crew_.has_living_ranks())
-    end_watch_.note_warning(signalled.signal);
+  if (is_warning(signalled.signal)) end_watch_.note_warning(signalled.signal);
   if (!signalled.asks_to_leave()) return;
   if (plan_.in_place && signalled.signal == SIGTERM) plan_.board->is_leaving = true;
   signalled.is_ignored = signalled.signal == SIGTERM && is_sigterm_ignored();

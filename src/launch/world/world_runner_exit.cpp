@@ -36,7 +36,9 @@ WorldExitFacts WorldRunner::exit_facts() {
   Keeper* keeper = crew_.keeper();
   if (step_ == Step::kSaving) {
     facts.owes_requeue = end_watch_.owes_requeue();
-    facts.is_saving = may_others_be_saving() || (keeper && keeper->unsettled() && logged().current);
+    const bool awaits_commit =
+        keeper && keeper->unsettled() && logged().current && end_watch_.grace_facts().is_saving;
+    facts.is_saving = may_others_be_saving() || awaits_commit;
   }
   facts.is_settling =
       step_ == Step::kSettling && keeper && quit_.job_over && keeper->is_settling(supervision_);

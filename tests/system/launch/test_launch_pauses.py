@@ -448,6 +448,19 @@ def test_a_warning_between_two_worlds_reaches_the_next(start_world, shell_rank):
     world.finish()
 
 
+def test_a_warning_that_only_spares_get_reaches_the_world_that_they_take_over(start_world,
+                                                                              shell_rank):
+    world = start_world("--nodes", 1, "--spare-nodes", 2, script='trap "echo warned" USR1'
+                        + shell_rank)
+    world.ranks()
+    eventually(lambda: world.cluster.status(node=1)["world"]["state"] == "running")
+    send(map(world.launcher_pid, (1, 2)), signal.SIGUSR1)
+    eventually(lambda: "was warned with SIGUSR1" in world.cluster.pset("log", "--all").stdout)
+    os.kill(world.launcher_pid(0), signal.SIGKILL)
+    eventually(lambda: world.output.read_text().count("warned") == 6, 20)
+    world.finish()
+
+
 @pytest.mark.parametrize("wakes", [False, True], ids=["spare", "sleeper"])
 def test_a_warning_reaches_the_next_world_on_a_spare_or_a_node_that_slept(
         start_world, shell_rank, wakes):

@@ -155,6 +155,18 @@ def test_ranks_commit_their_last_checkpoint_though_others_die_of_sigterm_at_once
     assert job.find("rank 0 has committed"), "the last checkpoint is lost"
 
 
+def test_an_exit_with_75_is_logged_while_it_waits_for_ranks_that_still_save(job):
+    job.start([BIN / "mpi-leavers", "requeues", 1], 6, mpi_job.SMALL_LAYOUT,
+              init=["--node-timeout=30s", "--process-timeout=60s"], flags=["--grace=10m"])
+    job.await_lines("awaits SIGTERM", 6)
+    for launcher in job.launchers:
+        launcher.terminate()
+    eventually(lambda: "answered a signal with 75" in job.pset("log", "--all").stdout)
+    (job.folder / "write").touch()
+    assert job.await_exit() == 128 + signal.SIGTERM
+    eventually(lambda: "ended with status 75" in job.pset("log", "--all").stdout)
+
+
 @pytest.mark.parametrize("play", ["saves", "closes"])
 def test_a_rank_that_alone_gets_sigterm_crashes(job, play):
     job.start([BIN / "mpi-leavers", play, 0], 6, mpi_job.SMALL_LAYOUT)

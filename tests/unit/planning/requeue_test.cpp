@@ -113,6 +113,19 @@ TEST(Warning, IsInheritedUntilTheSecondCommitAfterIt) {
   EXPECT_FALSE(signs(job).was_warned);
 }
 
+TEST(Warning, IsInheritedOnlyOnceUnlessMembersAreLost) {
+  Ensemble job(kTwo, 4, 1);
+  tell(job, {Kind::kWarned, SIGUSR1});
+  restart(job, 1);
+  restart(job, 3);
+  EXPECT_FALSE(signs(job).inherited.empty());
+  job.send(Renew{job.current("a")});
+  job.settle();
+  job.meet("a");
+  EXPECT_EQ(job.record("a").state.restarts, 3U);
+  EXPECT_TRUE(signs(job).inherited.empty());
+}
+
 TEST(Warning, IsInheritedEvenIfItIsToldLateButNotForEver) {
   Ensemble job(kTwo, 4, 1);
   restart(job, 1);
