@@ -78,12 +78,13 @@ daemon() {
 }
 
 mind_time_limit() { # Slurm may move it, and kills this script at it, perhaps before the job has a status
-  local nodes ends_at flusher='' pause
+  local nodes ends_at flusher='' pause now
   trap : TERM # which then ends a sleep
   while [[ -e /proc/$$ ]] && look; do
     pause=10
-    if [[ $ends_at ]] && ((ends_at - EPOCHSECONDS < 600)); then
-      ((ends_at - EPOCHSECONDS > 10)) || pause=2
+    printf -v now '%(%s)T' -1
+    if [[ $ends_at ]] && ((ends_at - now < 600)); then
+      ((ends_at - now > 10)) || pause=2
       # pset itself flushes before the end that it was told of.
       if [[ $ends_at != "$(cat "$first/ends-at" 2>/dev/null)" && ! ($flusher && -e /proc/$flusher) ]]; then
         flush &
@@ -188,9 +189,10 @@ answer_shutdown() { # SIGKILL may be near, so it waits for no saved log: the nex
   rm -f "$shared/shut-down"
 }
 
-is_writing_results() { timeout --foreground -s KILL 0.5 pset status --is ending 2>/dev/null; }
+is_writing_results() { is_now ending && ! is_now asking-for-requeue; }
+is_now() { timeout --foreground -s KILL 0.5 pset status --is "$1" 2>/dev/null; }
 
-ended_unseen() { # that earlier run, whose first node was taken away; sets `end` and `status`
+ended_in_spite_of_shutdown() { # that earlier run; sets `end` and `status`
   local shared=$1 PSET_DIR=$1 PSET_JOB
   read -r PSET_JOB <"$shared/name" && export PSET_JOB || return
   if end_in "$shared" && ! pset status --dir "$shared" --is ended-by-exits; then
@@ -198,7 +200,7 @@ ended_unseen() { # that earlier run, whose first node was taken away; sets `end`
   elif any_log_shows finished; then # other exits may be the work of a shutdown
     end="the job has ended with status 0: every process has exited" status=0
   elif [[ ! $end ]]; then
-    end="the job was ended, and was cut short before it had its status" status=1
+    end="the job was ended, and was shut down before it had its status" status=1
     was_ended && ! any_log_shows asking-for-requeue
   else
     return 1
@@ -228,7 +230,7 @@ look() { # sets `nodes` and `ends_at` as Slurm has them now, if it answers; fail
 }
 
 was_set_down() { # the first node, alive. Slurm then kills the script, for a reason that 23.02 renamed
-  is_ending_for JobLaunchFailure RaisedSignal:9 && is_home_down
+  is_ending_for JobLaunchFailure RaisedSignal:9 && [[ $(scontrol show node "$home") == *" State=DOWN"* ]]
 }
 
 end_with_first_job() { # added nodes may be a majority, and go on with a job that Slurm has stopped
@@ -291,8 +293,6 @@ served_by() ( # not a node that an earlier job still has, where this one's daemo
 
 epilog() { # after the daemon, however that ends
   clean_up
-  # If this was the job's only node, Slurm requeues it whatever the script says.
-  if [[ $SLURMD_NODENAME == "$home" ]] && is_home_down; then touch "$shared/set-down"; fi
   # The first node's own daemon is killed first, and the job may yet end on the others.
   if is_keeper && [[ ! ${adding-} && $SLURMD_NODENAME != "$home" ]] && was_set_down; then give_up; fi
 }
@@ -386,7 +386,6 @@ goes_again() { ((status == 75)) && may_requeue && { [[ ${end-} ]] || ! was_ended
 is_in_grace() { [[ $(find -L {"$PSET_DIR","$shared"}/log -newermt "${PSET_GRACE:-30} seconds ago" 2>/dev/null) ]]; }
 is_queued() { squeue --noheader --jobs "$1" --Format 'JobID: ,RestartCnt: ' | grep -q "^$1 $2\b"; }
 is_ending_for() { [[ $(squeue --noheader --jobs "$job" --format %r) =~ ^($(IFS='|' && echo "$*")) ]]; }
-is_home_down() { [[ $(scontrol show node "$home") == *" State=DOWN"* ]]; }
 is_lost() { [[ $nodes ]] && ! grep -qxF "$1" <<<"$nodes"; }
 is_keeper() { [[ " $keepers " == *" $SLURMD_NODENAME "* ]]; }
 is_ours() { [[ $(stat -c %u "$PSET_DIR") == "$EUID" ]]; } # another user may have made it, or a link
@@ -449,9 +448,9 @@ after=()
 for ((earlier = 0; earlier < restarts; earlier++)); do
   folder=pset-$SLURM_JOB_ID.$earlier
   if cat "$folder/succeeded" 2>/dev/null; then exit 0; fi
-  if [[ -e $folder/shut-down || -e $folder/set-down ]] && ended_unseen "$folder"; then
+  if [[ -e $folder/shut-down ]] && ended_in_spite_of_shutdown "$folder"; then
     echo "$end"
-    ((status == 0)) || rm -f "$folder"/{shut,set}-down || true # its user may requeue a job that has failed
+    ((status == 0)) || rm "$folder/shut-down" || true # its user may requeue a job that has failed
     exit "$status"
   fi
   [[ ! -e $folder/jobs ]] || cancel_added_jobs "$folder/jobs"

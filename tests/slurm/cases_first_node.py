@@ -241,6 +241,7 @@ def test_a_job_that_is_killed_as_it_writes_results_neither_runs_again_nor_succee
     assert_failed_once(job)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Slurm itself requeues it")
 def test_a_job_whose_only_node_is_set_down_as_it_writes_results_does_not_run_again(submit):
     job = submit("-N 1", "job.sbatch", "three.toml", *MEMBER,
                  "me.end(); print('writing', flush=True); time.sleep(600)", tasks=3)
