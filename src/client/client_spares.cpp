@@ -60,11 +60,12 @@ void Client::choose_set(OpenCall& open, RebuildCall& call) {
   Attendance& attendance = open.attachment->attendance;
   if (open.meeting_name && attendance.find(call.name)) return;
   // An earlier call may have arrived, and timed out, or an offer has. Other calls' visits are
-  // theirs.
+  // theirs. But a launcher's idle slot makes no other call, and must collect the last meeting of a
+  // world that has ended before it looked.
   const auto visit = std::ranges::find_if(attendance.visits(), [&](const Visit& one) {
     const std::string& name = one.set.name;
     return name.starts_with(*call.prefix) && !attendance.is_called(name) &&
-           (open.attachment->chosen.contains(name) || name == attendance.offered());
+           (call.has_met || open.attachment->chosen.contains(name) || name == attendance.offered());
   });
   std::string name =
       visit != attendance.visits().end() ? visit->set.name : find_set(session_, open.caller, call);

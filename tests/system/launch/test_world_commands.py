@@ -271,6 +271,20 @@ def test_a_world_that_is_like_a_service_is_waited_for(start):
     assert job.status() == 3
 
 
+def test_a_slot_that_slept_through_its_worlds_end_takes_the_next_world(start):
+    job = start(members(1, top=ON_REQUEST), "--nodes=2", "--process-timeout=10m", running=["m.00"])
+    job.order("m.00", "exit 0")
+    job.expect(lambda: "node 0 has finished its part" in job.pset("log").stdout)
+    launcher = int((job.cluster.dir / "node0/launcher.pid").read_text())
+    os.kill(launcher, signal.SIGSTOP)
+    job.let_exit("m.00")
+    assert job.wait("m.00") == 0
+    os.kill(launcher, signal.SIGCONT)
+    job.json("start", "next", "--ranks=2", "--wait=1m")
+    job.expect(lambda: "next/0 runs" in job.output() or "leaves the job" in job.errors())
+    assert "leaves the job" not in job.errors()
+
+
 def test_a_name_for_a_program_must_be_in_the_layout(start):
     flag = "--program=plot=exit 4"
     assert start(members(1), flag, running=[]).status() == 2
