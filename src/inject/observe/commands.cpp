@@ -19,7 +19,8 @@ PSET_NEXT(sigaction);
 
 // A first process leads a group. So does `timeout`, which only passes a status on.
 bool is_wrapper() {
-  return launcher().setting[0] != '\0' && (is_wrapping_shell() || ::getpgrp() == ::getpid());
+  return launcher().setting[0] != '\0' && !is_reading_profile() &&
+         (is_wrapping_shell() || ::getpgrp() == ::getpid());
 }
 
 // Between our two waits such a handler would take the child from its caller. Shells guard against

@@ -18,8 +18,20 @@ PSET_NEXT(write);
 PSET_NEXT(strerror);
 PSET_NEXT(setenv);  // Bash has one of its own, which does not work before its main()
 
+constexpr const char* kProbeMark = "PSET_PROBE";
+
 bool is_wrapper = false;  // this process, and it is a shell
 pid_t failed_to_exec = 0;
+
+// Bash exports these variables. In any other shell they are null.
+struct {
+  const int* is_login;
+  const int* open_sources;
+  const int* has_begun_script;
+  const int* mode;  // it is 2 once the command of -c has begun
+} bash{};
+pid_t shell_pid = 0;
+std::array<char, 160> probe_setting{};
 
 bool is_shell(std::string_view name) {
   constexpr std::array<std::string_view, 9> kShells{"sh",    "bash", "dash", "ash", "ksh",
@@ -53,7 +65,6 @@ bool is_word_of_parent(std::string_view command) {
 // Programs probe for tools with `sh -c`, as system() does. Such a shell is no wrapper, and nor is
 // any below it. The mark names the rank, since a probe may start a job of its own.
 [[gnu::constructor]] void find_role(int count, char** words) {
-  constexpr const char* kProbeMark = "PSET_PROBE";
   if (launcher().setting[0] == '\0' || !is_shell(program_invocation_short_name)) return;
   const char* const rank = launcher().setting.data();
   const char* const mark = std::getenv(kProbeMark);
@@ -61,6 +72,12 @@ bool is_word_of_parent(std::string_view command) {
   is_wrapper = count < 3 || words[1] != std::string_view("-c") || ::getpgrp() == ::getpid() ||
                has_shell_for_parent() || is_word_of_parent(words[2]);
   if (!is_wrapper) next_setenv()(kProbeMark, rank, 1);
+  if (program_invocation_short_name != std::string_view("bash")) return;
+  const auto find = [](const char* name) { return static_cast<int*>(::dlsym(RTLD_DEFAULT, name)); };
+  bash = {find("login_shell"), find("sourcelevel"), find("shell_initialized"),
+          find("startup_state")};
+  shell_pid = ::getpid();
+  std::snprintf(probe_setting.data(), probe_setting.size(), "%s=%s", kProbeMark, rank);
 }
 
 bool never_ran(int status) { return status == 126 || status == 127; }
@@ -103,10 +120,21 @@ bool is_of_a_path(std::string_view complaint) {
 
 bool is_shell() { return is_shell(program_invocation_short_name); }
 
-bool is_wrapping_shell() { return is_wrapper; }
+bool is_reading_profile() {
+  return bash.is_login && bash.open_sources && bash.has_begun_script && bash.mode &&
+         *bash.is_login != 0 && *bash.open_sources > 0 && *bash.has_begun_script == 0 &&
+         *bash.mode != 2;
+}
+
+// A profile may also replace its shell with another, which then runs the job's command.
+const char* mark_of_profiles_command() {
+  return is_reading_profile() && ::getpid() != shell_pid ? probe_setting.data() : nullptr;
+}
+
+bool is_wrapping_shell() { return is_wrapper && !is_reading_profile(); }
 
 void note_failed_exec() {
-  if (is_wrapper) failed_to_exec = ::getpid();
+  if (is_wrapping_shell()) failed_to_exec = ::getpid();
 }
 
 void tell_if_never_started(int status) {
@@ -117,14 +145,14 @@ void tell_if_never_started(int status) {
 }
 
 void tell_if_missing(int wait_status) {
-  if (is_wrapper && WIFEXITED(wait_status) && never_ran(WEXITSTATUS(wait_status)))
+  if (is_wrapping_shell() && WIFEXITED(wait_status) && never_ran(WEXITSTATUS(wait_status)))
     tell(Report::Kind::kSuspectEnded, wait_status);
 }
 
 // A `cd` that fails starts no process, and `cd run && ./model` then starts none at all.
 PSET_EXPORTED int chdir(const char* folder) noexcept {
   const int result = next_chdir()(folder);
-  if (result != 0 && is_wrapper)
+  if (result != 0 && is_wrapping_shell())
     tell({.kind = Report::Kind::kCommandFailed, .value = W_EXITCODE(1, 0), .name = {"cd"}});
   return result;
 }
@@ -133,15 +161,15 @@ PSET_EXPORTED int chdir(const char* folder) noexcept {
 // without our write().
 PSET_EXPORTED char* strerror(int error) noexcept {
   const void* const caller = __builtin_return_address(0);
-  if (is_wrapper && is_in_function(caller, "redirection_error"))
+  if (is_wrapping_shell() && is_in_function(caller, "redirection_error"))
     tell(Report::Kind::kCommandFailed, W_EXITCODE(1, 0));
-  if (is_wrapper && is_in_function(caller, "file_error"))
+  if (is_wrapping_shell() && is_in_function(caller, "file_error"))
     tell({.kind = Report::Kind::kCommandFailed, .value = W_EXITCODE(1, 0), .name = {"source"}});
   return next_strerror()(error);
 }
 
 PSET_EXPORTED ssize_t write(int target, const void* bytes, size_t size) {
-  if (is_wrapper && target == STDERR_FILENO) {
+  if (is_wrapping_shell() && target == STDERR_FILENO) {
     const std::string_view complaint(static_cast<const char*>(bytes), size);
     if (const int status = status_in(complaint))
       tell(status == 1               ? Report::Kind::kCommandFailed

@@ -83,15 +83,19 @@ int with_this_library(const char* file, char* const* settings, Start start) {
     tell(Report::Kind::kDropsLibrary);
   if (kOurFile == nullptr || launcher().setting[0] == '\0' || does_without)
     return start(settings, false);
-  if (has_launcher && std::strstr(others, kOurFile) != nullptr) return start(settings, in_world);
+  const char* const mark = mark_of_profiles_command();
+  const bool has_us = std::strstr(others, kOurFile) != nullptr;
+  if (has_launcher && has_us && mark == nullptr) return start(settings, in_world);
   auto* preload = static_cast<char*>(
       alloca(kPreload.size() + std::strlen(others) + std::strlen(kOurFile) + sizeof "=:"));
-  ::stpcpy(::stpcpy(::stpcpy(::stpcpy(preload, "LD_PRELOAD="), others), ":"), kOurFile);
-  auto** mended = static_cast<char**>(alloca((count + 3) * sizeof(char*)));
+  char* const rest = ::stpcpy(::stpcpy(preload, "LD_PRELOAD="), others);
+  if (!has_us) ::stpcpy(::stpcpy(rest, ":"), kOurFile);
+  auto** mended = static_cast<char**>(alloca((count + 4) * sizeof(char*)));
   char** end = std::remove_copy_if(settings, settings + count, mended,
                                    [&](const char* setting) { return sets(setting, kPreload); });
   *end++ = preload;
   if (!has_launcher) *end++ = const_cast<char*>(launcher().setting.data());
+  if (mark != nullptr) *end++ = const_cast<char*>(mark);
   *end = nullptr;
   return start(mended, in_world);
 }

@@ -73,6 +73,32 @@ def test_a_static_wrappers_commands_are_not_seen(run, mode, shell, tmp_path):
 
 
 @as_rank_and_task
+@pytest.mark.parametrize("way", ["-lc", "-l"])
+def test_a_login_shells_profile_may_try_what_fails(run, mode, way, tmp_path):
+    (tmp_path / ".bash_profile").write_text(
+        "grep -q x /dev/null; cd no; ./no-tool; no-tool; sh -c '/bin/false; :'; echo profile")
+    (tmp_path / "fails").write_text("/bin/false")
+
+    def log_in(script):
+        (tmp_path / "script").write_text(script)
+        return run(*mode, "--", "env", f"HOME={tmp_path}", "bash", way,
+                   script if way == "-lc" else tmp_path / "script")
+    done = log_in("/bin/true; echo done")
+    assert done.returncode == 0 and done.stdout.startswith("profile\ndone\n"), done.stderr
+    assert_doubted(log_in(f"source {tmp_path}/fails; echo done"), "`false`")
+
+
+@pytest.mark.parametrize("script", [
+    "set -e; if ./model; then echo converged; fi; exec /bin/true",
+    "exec " + PYTHON + "'import subprocess; subprocess.run([\"./model\"], capture_output=True)'"],
+    ids=["tested", "asked"])
+def test_a_model_that_fails_just_as_a_harmless_question_does_is_missed(run, script, tmp_path):
+    (model := tmp_path / "model").symlink_to("/bin/false")
+    assert_doubted(run("--mpi", "--", "bash", "-c", script.replace("./model", str(model))),
+                   "`model`")
+
+
+@as_rank_and_task
 def test_a_trusted_wrapper_judges_its_own_commands(run, mode):
     done = run(*mode, "--trust-wrapper", "--", "sh", "-c", "grep -q x /dev/null || echo none")
     assert done.returncode == 0 and done.stdout.startswith("none\n")
