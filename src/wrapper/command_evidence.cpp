@@ -18,19 +18,33 @@ std::string command_called(std::string_view name) {
 
 }  // namespace
 
+// In `list | head` it is a race whether the writer finishes or gets SIGPIPE. A subshell passes that
+// on as a status.
+std::string failure_of(std::string_view name, const Exit& exit) {
+  if (exit.status == 0 || exit.status == status_for(SIGPIPE)) return "";
+  return fmt::format("{} {}", command_called(name), exit.describe());
+}
+
+std::string failure_in(const Report& report) {
+  using enum Report::Kind;
+  if (report.kind != kCommandFailed && report.kind != kSuspectEnded &&
+      report.kind != kCannotRunFile)
+    return "";
+  return failure_of(name_in(report), Exit::from_wait(0, report.value));
+}
+
 void CommandEvidence::hear(pid_t sender, const Report& report) {
   using enum Report::Kind;
   if (report.kind == kReaped || report.kind == kReapedUnnamed || report.kind == kReapsHelper) {
     tellers_.erase(report.child);
     tellers_[sender] = false;
     forget_the_gone();
-  } else if (report.kind == kCommandFailed || report.kind == kSuspectEnded ||
-             report.kind == kCannotRunFile) {
-    note_failure(name_in(report), Exit::from_wait(0, report.value));
   } else if (report.kind == kReapedParent && !tellers_.contains(report.child)) {
     note_unseen(name_in(report));
   } else if (report.kind == kDropsLibrary) {
     note_gap("pset can't see what ran without LD_PRELOAD");
+  } else {
+    note_gap(failure_in(report));
   }
 }
 
@@ -39,15 +53,8 @@ void CommandEvidence::note_first_exit(const Exit& exit) {
 }
 
 void CommandEvidence::note_orphans_exit(const Exit& exit) {
-  note_failure("", exit);
+  note_gap(failure_of("", exit));
   note_first_exit(exit);
-}
-
-// In `list | head` it is a race whether the writer finishes or gets SIGPIPE. A subshell passes that
-// on as a status.
-void CommandEvidence::note_failure(std::string_view name, const Exit& exit) {
-  if (exit.status != 0 && exit.status != status_for(SIGPIPE))
-    note_gap(fmt::format("{} {}", command_called(name), exit.describe()));
 }
 
 void CommandEvidence::note_unseen(std::string_view name) {
@@ -56,7 +63,7 @@ void CommandEvidence::note_unseen(std::string_view name) {
 }
 
 void CommandEvidence::note_gap(std::string_view what) {
-  if (gap_.empty())
+  if (gap_.empty() && !what.empty())
     gap_ = fmt::format("{}; if the wrapper's own status is to count, give --trust-wrapper", what);
 }
 

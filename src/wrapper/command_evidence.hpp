@@ -11,6 +11,11 @@
 
 namespace pset::launch {
 
+// Says how a command has failed, for a report that tells of that. It is empty for any other.
+[[nodiscard]] std::string failure_in(const Report& report);
+// Likewise for an exit. `name` may be empty.
+[[nodiscard]] std::string failure_of(std::string_view name, const Exit& exit);
+
 // What is known of the commands of one task, or of one node's ranks.
 class CommandEvidence {
  public:
@@ -25,7 +30,6 @@ class CommandEvidence {
   [[nodiscard]] const std::string& gap() const { return gap_; }
 
  private:
-  void note_failure(std::string_view name, const Exit& exit);
   void note_unseen(std::string_view name);
   void note_gap(std::string_view what);
   void forget_the_gone();

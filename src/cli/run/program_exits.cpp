@@ -5,6 +5,7 @@
 
 #include "base/pidfd.hpp"
 #include "cli/failure.hpp"
+#include "cli/output.hpp"
 #include "launch/environment/mpi_settings.hpp"
 #include "os/procfs.hpp"
 
@@ -56,6 +57,12 @@ bool ProgramExits::collect(const std::vector<Orphan>& orphans) {
     // A subshell or a static command has not told of its start.
     if (sessions_.contains(session)) orphan.task = sessions_.at(session);
     if (orphan.task) commands_[*orphan.task].note_orphans_exit(exit);
+    // Nothing else judges one that has left its task's session.
+    const std::string failure = launch::failure_of("", exit);
+    if (!sessions_.empty() && !sessions_.contains(session) && !candidates_.contains(exit.pid) &&
+        !failure.empty() && !exit.killed && !std::exchange(has_told_of_detached_, true))
+      progress(
+          fmt::format("{} after a task's wrapper had detached it (process {})", failure, exit.pid));
   }
   settle_candidates();
   return !reports.empty() || !orphans.empty();

@@ -112,6 +112,7 @@ class ProgramExits {
 
   bool warn_wrapper_;
   bool preloads_;
+  bool has_told_of_detached_ = false;  // a command's failure
   launch::Reports reports_;
   Descriptor library_;
   std::map<pid_t, Process> processes_;

@@ -165,6 +165,10 @@ void Ranks::hear(Rank& rank, pid_t sender, const Report& report, Time sent, Desc
   if (introduces || adds) rank.is_over = false;
   if (introduces || report.kind == Report::Kind::kLoadsMpi) has_seen_program_ = true;
   commands_.hear(sender, report);
+  // A script ends its own monitors with a signal.
+  if (rank.late_failure.empty() && rank.program.has_called_init() && !rank.program.runs() &&
+      WIFEXITED(report.value))
+    rank.late_failure = failure_in(report);
   if (report.kind == Report::Kind::kAborts) rank.aborted = sent;
   rank.program.hear(sender, report, sent, std::move(pidfd));
   if (report.kind <= Report::Kind::kExecs) rank.warnings.hear(sender, report);

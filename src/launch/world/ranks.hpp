@@ -111,6 +111,7 @@ class Ranks {
     RankProgram program;
     Warnings warnings;
     std::vector<int> missed;   // signals that came before we knew its process
+    std::string late_failure;  // of the wrapper's first command to fail after an MPI program
     std::set<pid_t> sessions;  // of its processes at the last look
     bool is_over = false;      // its end has been returned, or is our doing
     bool is_spared = false;
@@ -143,7 +144,8 @@ class Ranks {
   [[nodiscard]] Processes awaited(Processes processes) const;
   [[nodiscard]] Duration time_for_a_program_to_show() const;
   [[nodiscard]] bool awaits_last_words(const std::vector<Ended>& failures);
-  void explain(const Verdict& verdict);
+  void explain(const Rank& rank, const Verdict& verdict);
+  void tell_of_detached();
   void give_up_looking();
   void linger(const std::vector<pid_t>& left, bool is_clean_end);
 
@@ -162,8 +164,9 @@ class Ranks {
   bool stopped_ = false;
   bool killing_ = false;
   bool dismissed_ = false;
-  bool has_advised_ = false;   // to give --trust-wrapper
-  bool has_withheld_ = false;  // a warning, and said so
+  bool has_advised_ = false;       // to give --trust-wrapper
+  bool has_withheld_ = false;      // a warning, and said so
+  bool has_told_of_step_ = false;  // a late failure
   bool has_seen_program_ = false;
   CommandEvidence commands_;
   std::string doubt_;

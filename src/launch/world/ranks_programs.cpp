@@ -1,6 +1,7 @@
 // When a rank has ended, and when nothing that the ranks have left is waited for any more.
 #include <algorithm>
 #include <span>
+#include "base/text.hpp"
 #include "launch/world/ranks.hpp"
 #include "wrapper/static_mpi_scan.hpp"
 
@@ -52,7 +53,7 @@ std::vector<Ranks::Ended> Ranks::collect(Time now) {
   if (!awaits_last_words(failures)) ended.insert(ended.end(), failures.begin(), failures.end());
   for (const Ended& one : ended) {
     ranks_[one.position].is_over = true;
-    if (!asked_) explain(one.verdict);
+    if (!asked_) explain(ranks_[one.position], one.verdict);
   }
   return ended;
 }
@@ -71,9 +72,12 @@ std::optional<Verdict> Ranks::verdict_on(size_t position) {
   return verdict;
 }
 
-void Ranks::explain(const Verdict& verdict) {
+void Ranks::explain(const Rank& rank, const Verdict& verdict) {
   if (verdict.may_be_tolerated && !std::exchange(has_advised_, true)) output_.say(kMayBeTolerated);
   if (verdict.kind != Ending::Kind::kFinished || killing_ || !doubt_.empty()) return;
+  if (!rank.late_failure.empty() && !plan_.trust_wrapper && !std::exchange(has_told_of_step_, true))
+    output_.say(fmt::format("after a rank's program had succeeded, {}, and its wrapper went on",
+                            rank.late_failure));
   if (verdict.is_blind) {
     doubt_ = kUnseenExit;
   } else if (needs_evidence() && !commands_.gap().empty()) {
@@ -144,6 +148,17 @@ Processes Ranks::awaited(Processes processes) const {
   return processes;
 }
 
+// It may be an agent, or a step that has yet to run.
+void Ranks::tell_of_detached() {
+  Processes left = all_below();
+  std::erase_if(left.seen, [](pid_t pid) { return state_of(pid).dying; });
+  if (left.seen.empty()) return;
+  std::string name = contents_of(fmt::format("/proc/{}/comm", left.seen.front()));
+  if (name.ends_with('\n')) name.pop_back();
+  output_.say(fmt::format("the job does not wait for `{}` (process {}), which a rank has detached",
+                          printable(name), left.seen.front()));
+}
+
 bool Ranks::clear() {
   const std::span started(ranks_.data(), started_);
   const auto runs = [&](const Rank& rank) {
@@ -175,7 +190,11 @@ bool Ranks::clear() {
   }
   reports_ = {};  // or what has detached would wait for us to read its reports
   // Without a warden the leftovers have not finished, but been killed.
-  if (!killing_) return is_none_left() || warden_pid().value_or(0) != 0;
+  if (!killing_) {
+    if (!is_none_left() && warden_pid().value_or(0) == 0) return false;
+    if (!asked_ && !plan_.trust_wrapper) tell_of_detached();
+    return true;
+  }
   dismiss_warden();
   return false;
 }

@@ -77,7 +77,10 @@ def test_a_filter_whose_pipe_is_held_open_does_not_lose_output_in_silence(start)
 def test_what_has_detached_is_left_alone_after_a_clean_end(start, model, program, flags):
     world = start("""setsid timeout 60 sh -c 'until [ -e go ]; do sleep 0.05; done; touch copied' &
                      """ + program.format(model), "--linger", "1h", *flags)
-    assert world.status() == 0 and world.other_errors() == ""
+    assert world.status() == 0
+    said = world.other_errors().splitlines()
+    assert all(line.startswith("pset: the job does not wait for `") for line in said), said
+    assert bool(said) == (not flags)
     (world.cluster.folder / "go").touch()
     eventually((world.cluster.folder / "copied").exists, 20)
 

@@ -130,7 +130,11 @@ def test_a_wrapper_passes_on_the_kill_of_a_program_without_mpi(start, wrapper):
          "killed-monitor", "monitor-killed-by-a-tool", "timed-monitor"])
 def test_what_a_script_tolerates_is_no_fault_of_its_rank(start, model, script):
     world = start(script.format(model))
-    assert world.status() == 0 and "pset:" not in world.other_errors()
+    assert world.status() == 0
+    said = {line for line in world.other_errors().splitlines() if "pset:" in line}
+    late_step = ("pset: after a rank's program had succeeded, a command exited with status 1, and "
+                 "its wrapper went on")
+    assert said == ({late_step} if "<none" in script else set())
 
 
 @only("mpich")
