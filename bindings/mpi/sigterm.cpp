@@ -11,10 +11,11 @@
 
 #include "deadline.hpp"
 
-// libpset has it for this library alone; see client/mpi_exports.cpp.
+// libpset has these for this library alone; see client/mpi_exports.cpp.
 extern "C" void pset_call_before_detach(void (*wait)());
+extern "C" void pset_call_before_leave(void (*wait)(bool is_patient));
 
-// All of this but what an exit calls may run in the signal's handler.
+// All of this but what an exit or a leave calls may run in the signal's handler.
 namespace pset::mpi {
 namespace {
 
@@ -26,14 +27,17 @@ RankEntry* entry = nullptr;
 pid_t rank_pid = 0;  // a child after fork is no member
 std::atomic<Clock::time_point> terminated_at = kNotYet;
 std::atomic<int> duties = 0;
+std::atomic<uint64_t> warned_for = 0;  // the last of the board's `winding_down`
 // The preloaded library sets this, whoever handles the signal. Null without that library.
 const std::atomic<bool>* was_signalled = nullptr;
 
 bool is_terminated() { return terminated_at.load() != kNotYet; }
 
+bool is_anybody_saving() { return board->is_leaving || board->winding_down != 0; }
+
 // A scheduler may signal the launcher last. If it gets no signal, this death is a crash.
 bool may_die(Clock::time_point signalled_at = terminated_at) {
-  if (!board->is_leaving)
+  if (!is_anybody_saving())
     return Clock::now() - signalled_at >= Timeout(board->signal_spread_ms.load());
   entry->is_done = true;
   return board->may_go;
@@ -66,13 +70,30 @@ void on_sigterm(int /*signal*/) {
 }
 
 bool is_asked_to_exit() {
-  return board->is_leaving || (was_signalled != nullptr && *was_signalled);
+  return is_anybody_saving() || (was_signalled != nullptr && *was_signalled);
 }
 
 // The exit itself may never come, if another rank hangs until the scheduler kills them all.
 void note_exit(int status, void* /*unused*/) {
   if (::getpid() == rank_pid && status == EX_TEMPFAIL && is_asked_to_exit())
     entry->asks_for_requeue = true;
+}
+
+// The program may answer that signal by leaving, which must not pass for a finish.
+void die_if_wound_down() {
+  if (warned_for != 0 && board->wound_down == warned_for) die();
+}
+
+void follow_wind_down() {
+  die_if_wound_down();
+  const uint64_t world = board->winding_down;
+  if (world == 0 || !entry->at_work) return;
+  const sighandler_t handler = current_handler();
+  if (handler == on_sigterm || handler == SIG_DFL || handler == SIG_IGN) {
+    if (warned_for != world) entry->is_done = true;  // or else its handler has unset itself
+  } else if (warned_for.exchange(world) != world) {
+    ::kill(rank_pid, SIGTERM);
+  }
 }
 
 void stay_at_exit() {
@@ -82,6 +103,11 @@ void stay_at_exit() {
   std::fflush(nullptr);
   const Clock::time_point began = Clock::now();
   while (!may_die(began)) ::poll(nullptr, 0, kLookIntervalMs);
+}
+
+void stay_at_leave(bool is_patient) {
+  if (is_patient || warned_for != 0) stay_at_exit();
+  die_if_wound_down();
 }
 
 }  // namespace
@@ -97,6 +123,7 @@ void put_off_death(RankBoard& shared, RankEntry& own) {
   std::atexit(stay_at_exit);
   ::on_exit(note_exit, nullptr);          // so this runs first
   pset_call_before_detach(stay_at_exit);  // as a destructor does on the way out of main()
+  pset_call_before_leave(stay_at_leave);
   if (current_handler() == SIG_DFL) std::signal(SIGTERM, on_sigterm);
 }
 
@@ -109,6 +136,7 @@ SigtermDuty::~SigtermDuty() {
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): only a holder may call it
 void SigtermDuty::serve() const {
   if (is_terminated() && may_die()) die();
+  if (board != nullptr) follow_wind_down();
 }
 
 }  // namespace pset::mpi

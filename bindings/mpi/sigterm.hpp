@@ -20,7 +20,8 @@ class SigtermDuty {
   SigtermDuty(const SigtermDuty&) = delete;
   SigtermDuty& operator=(const SigtermDuty&) = delete;
 
-  // Ends the process if its time has come.
+  // Ends the process if its time has come. Gives SIGTERM to the program's own handler if another
+  // node is leaving.
   void serve() const;
 };
 

@@ -3,6 +3,7 @@
 #include "client/exit_report.hpp"
 #include "client/handles.hpp"
 #include "client/keeper.hpp"
+#include "client/mpi_exports.hpp"
 #include "client/options.hpp"
 #include "directory/limits.hpp"
 
@@ -20,7 +21,8 @@ Result<Call> end_call(int status, const char* reason) {
   return EndCall{{status, std::string(text), true}};
 }
 
-Result<Call> leave_call(int64_t timeout_ms) {
+Result<Call> leave_call(pset_process& process, int64_t timeout_ms, bool is_patient) {
+  outwait_peers_before_leave(process, is_patient);
   settle_last_seal(timeout_ms);
   return LeaveCall{};
 }
@@ -198,10 +200,12 @@ pset_status pset_rejoin_start(pset_process* process, int64_t timeout_ms, pset_re
 }
 
 pset_status pset_leave(pset_process* process, int64_t timeout_ms) {
-  return run(process, timeout_ms, nullptr, [&] { return leave_call(timeout_ms); });
+  return run(process, timeout_ms, nullptr,
+             [&] { return leave_call(*process, timeout_ms, timeout_ms == PSET_FOREVER); });
 }
 pset_status pset_leave_start(pset_process* process, int64_t timeout_ms, pset_request** request) {
-  return start(process, timeout_ms, request, [&] { return leave_call(timeout_ms); });
+  return start(process, timeout_ms, request,
+               [&] { return leave_call(*process, timeout_ms, false); });
 }
 
 pset_status pset_end(pset_process* process, int status, const char* reason, int64_t timeout_ms) {

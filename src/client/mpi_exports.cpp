@@ -10,12 +10,26 @@
 namespace {
 
 std::atomic<void (*)()> before_detach = nullptr;
+std::atomic<void (*)(bool)> before_leave = nullptr;
+
+bool is_in(pset_process& process) {
+  return process.link->state_of(*process.member) == pset::Attachment::State::kIn;
+}
 
 }  // namespace
 
 void pset::outwait_peers_before_detach(pset_process& process) {
   const auto wait = before_detach.load();
-  if (wait != nullptr && process.link->state_of(*process.member) == Attachment::State::kIn) wait();
+  if (wait != nullptr && is_in(process)) wait();
+}
+
+void pset::outwait_peers_before_leave(pset_process& process, bool is_patient) {
+  const auto wait = before_leave.load();
+  if (wait != nullptr && is_in(process)) wait(is_patient);
+}
+
+extern "C" [[gnu::visibility("default")]] void pset_call_before_leave(void (*wait)(bool)) {
+  before_leave = wait;
 }
 
 extern "C" [[gnu::visibility("default")]] void pset_call_before_detach(void (*wait)()) {

@@ -23,7 +23,8 @@ struct RankEntry {
   // Odd while the rank owes no rebuild: it is in one, its last has succeeded, or it has closed its
   // handle. A failed call changes it, as does data for a revoked call. 0 if it can't reach this.
   std::atomic<uint64_t> rebuilds;
-  // It would have died of SIGTERM, or has called exit() since, and waits for `may_go`.
+  // It would have died of SIGTERM, or has called exit() since, and waits for `may_go`. While a
+  // world winds down, one without a handler is done from the start.
   std::atomic<bool> is_done;
   std::atomic<bool> asks_for_requeue;  // that call of exit() had the status 75
   std::array<HeldPlace, 64> places;    // one for each open handle
@@ -39,6 +40,11 @@ struct RankBoard {
   std::atomic<bool> is_leaving;
   // No rank is saving any more, so those that are done may die.
   std::atomic<bool> may_go;
+  // The version of the world that another node's launcher is leaving, or else 0. Meanwhile ranks
+  // with a handler take SIGTERM once, and those that exit wait.
+  std::atomic<uint64_t> winding_down;
+  // The last such world that is over while the job goes on. Ranks that took its signal then die.
+  std::atomic<uint64_t> wound_down;
   std::array<RankEntry, std::tuple_size_v<ProgressMarks>> ranks;  // by PSET_LOCAL_RANK
 };
 

@@ -12,6 +12,7 @@
  * exits     as "saves", but the others catch it and exit
  * requeues  as "exits", with 75
  * closes    as "saves", but the others have closed their handles
+ * warned    all commit once; ranks 2 and 3 catch SIGTERM, commit again, and leave
  * fails     ranks 2 and 3 leave, and rank 2 exits with 5
  * early     the ranks from the second argument on exit with 0 before they attach
  * late      rank 7 attaches once there is a file "attach" */
@@ -95,6 +96,22 @@ static int save_at_sigterm(pset_process* me, pset_mpi* mpi) {
   return 0;
 }
 
+static int leave_at_sigterm(pset_process* me) {
+  static int has_begun;
+  if (has_begun++ || world_rank >= MEMBERS) return 0;
+  if (world_rank / 2 == 1) signal(SIGTERM, note_signal);
+  if (world_rank == 0 && pset_commit(me, "coupled", 1, 1, PSET_FOREVER, NULL)) exit(1);
+  if (meet(me) != PSET_OK) exit(1);
+  dprintf(1, "rank %d awaits SIGTERM\n", world_rank);
+  if (world_rank / 2 != 1) return 0;
+  while (last_signal == 0) usleep(10000);
+  if (world_rank == 2) {
+    await_file("write");
+    if (pset_commit(me, "coupled", 1, 7, PSET_FOREVER, NULL) == PSET_OK) dprintf(1, "committed\n");
+  }
+  return 1;
+}
+
 int main(int argc, char** argv) {
   if (argc < 2 || pset_mpi_init() != PSET_OK) return 2;
   play = argv[1];
@@ -118,6 +135,7 @@ int main(int argc, char** argv) {
     dprintf(1, "rank %d is one of %d\n", world_rank, size);
     if (plays("saves") || plays("exits") || plays("requeues") || plays("closes"))
       return save_at_sigterm(me, mpi);
+    if (plays("warned") && leave_at_sigterm(me)) return leave(me);
     if (plays("stuck") && world_rank == 2) poll_for_ever();
     if (plays("last") || plays("meet")) {
       if (hand_over_last_cell(me, all) != MPI_SUCCESS) continue;

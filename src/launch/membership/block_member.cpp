@@ -134,6 +134,12 @@ Lease InPlace::lease() {
   return lease;
 }
 
+bool InPlace::may_shrink() const {
+  return std::ranges::any_of(observer_->link->read_lease().view.sets(), [](const SetPointer& set) {
+    return set->repair == PSET_REPAIR_SHRINK;
+  });
+}
+
 // The log ousts the ranks only after their exit, and a surrender covers no later entry.
 void InPlace::leave() {
   const Time deadline = current_time() + std::chrono::seconds(1);

@@ -30,6 +30,8 @@ class InPlace : public Membership {
   void arrive(const Ending& ending) override;
   [[nodiscard]] std::map<size_t, std::string> spare_leavers() override;
   [[nodiscard]] std::optional<World> take_rebuilt_world() override;
+  [[nodiscard]] uint64_t commits() const override { return machine_.commits(); }
+  [[nodiscard]] bool may_shrink() const override;
   void leave() override;
 
  private:

@@ -32,6 +32,10 @@ class Membership : public JobObserver::Listener {
   [[nodiscard]] virtual std::map<size_t, std::string> spare_leavers() { return {}; }
   // In place: each version of the set, once our ranks have met on it.
   [[nodiscard]] virtual std::optional<World> take_rebuilt_world() { return std::nullopt; }
+  // In place: how many commits of checkpoints this launcher has seen.
+  [[nodiscard]] virtual uint64_t commits() const { return 0; }
+  // In place: some set drops its dead members, and so can't outlive all of them.
+  [[nodiscard]] virtual bool may_shrink() const { return false; }
   // While that is so, a new version does not end the world: see early_finish.hpp.
   void outlive_versions(bool outlives) { outlives_versions_ = outlives; }
   void confirm() { confirming_ = true; }

@@ -13,8 +13,7 @@ void JointExit::begin() {
 }
 
 bool JointExit::serve(Time now, const World& world, const WorldState& logged) {
-  // In place, ranks that were asked to exit would take their memory along.
-  if (logged.set != world.set || !logged.current || plan_.in_place) return false;
+  if (logged.set != world.set || !logged.current) return false;
   if (logged.is_winding_down() && !world_.has_joined) {
     join(now, world);
     return true;

@@ -25,8 +25,8 @@ class JointExit {
   [[nodiscard]] bool serve(Time now, const World& world, const WorldState& logged);
   // For each signal that asks the launcher to leave. A later SIGINT ends the wait.
   void note_signal(Time now, int signal, const World& world);
-  // The world can finish without this node, so a signal here is not passed on.
-  void note_dispensable() { world_.may_pass_on = false; }
+  // A signal here is not passed on to this world's other nodes.
+  void keep_signal_here() { world_.may_pass_on = false; }
   void note_ranks_gone();
   void watch(Poller& poller);
 

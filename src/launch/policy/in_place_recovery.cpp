@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "directory/world_state.hpp"
 #include "os/spawn.hpp"
 
 namespace pset::launch {
@@ -86,6 +87,7 @@ void InPlaceMachine::learn(Time now, const Change& change, RequestId request) {
   if (change.kept) note_value(change.kept->set.name, change.kept->value);
   if (change.in_memory && change.in_memory->fate == MemoryCheckpoint::Fate::kCommitted)
     note_value(kInMemory, change.in_memory->id.number);
+  if (checkpoint_in(change)) ++commits_;
   if (change.flush) learn(*change.flush);
   if (change.note) learn(now, *change.note);
   for (const Outcome& outcome : change.outcomes) {

@@ -85,6 +85,8 @@ class InPlaceMachine {
   // By position: those that are in the job and in the launchers' set.
   [[nodiscard]] std::vector<std::optional<ProcessId>> members() const;
   [[nodiscard]] bool has_any_set_met() const { return met_on_ != Version(); }
+  // Of checkpoints, in files or in memory, since this launcher has followed the log.
+  [[nodiscard]] uint64_t commits() const { return commits_; }
   [[nodiscard]] bool has_members() const;
   // A rank that has left has yet to exit.
   [[nodiscard]] bool has_leavers() const;
@@ -151,6 +153,7 @@ class InPlaceMachine {
   std::set<NodeId> stuck_in_restart_;
   std::optional<Version> evicted_after_;
   std::map<std::string, int64_t> values_;  // the greatest that each set has met on or committed
+  uint64_t commits_ = 0;
   Crashes crashes_;
   Crashes idle_crashes_;  // of this node's blocks that the job could do without
   // The last crash that was counted: a fault that makes ranks fail on many nodes counts once.

@@ -68,6 +68,8 @@ class Keeper {
   // The ranks wait for their files, in place too.
   [[nodiscard]] bool is_restoring() const { return !kept_->is_ready(); }
   [[nodiscard]] Variables variables_for(uint32_t rank) const;
+  // In place, a JointExit's fence takes the place of the restore's, which the daemon then refuses.
+  void leave_fence() { fence_.reset(); }
 
   // What the world's end waits for: see keep::KeptWorld.
   [[nodiscard]] std::optional<int64_t> unsettled() const { return kept_->unsettled(); }

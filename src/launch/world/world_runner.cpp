@@ -58,10 +58,13 @@ void WorldRunner::gather(Time start_until) {
   const bool may_be_held =
       supervision_.notice().held || supervision_.out_of_touch_for() != Duration();
   crew_.serve(current_time(), start_until, may_be_held);
-  end_watch_.serve(current_time(), machine_.is_overdue());
+  end_watch_.serve(current_time(), machine_.is_overdue() || wind_down_.is_overdue());
   leavers_.serve(current_time());
-  if (plan_.in_place) follow_rebuilds();
-  if (plan_.in_place) let_ranks_go();
+  if (plan_.in_place) {
+    follow_rebuilds();
+    wind_down_in_place();
+    let_ranks_go();
+  }
   gate_.serve(current_time());
   gate_.note_slow_start(current_time(), crew_.start_delay());
   serve_watchdog();
@@ -150,8 +153,8 @@ void WorldRunner::follow_other_nodes(bool is_output_written) {
   early_finish_.serve(now, is_safe);
   supervision_.send();
   membership_->outlive_versions(early_finish_.outlives_versions());
-  if (early_finish_.is_dispensable()) joint_exit_.note_dispensable();
-  if (joint_exit_.serve(now, machine_.world(), logged()))
+  if (early_finish_.is_dispensable()) joint_exit_.keep_signal_here();
+  if (!plan_.in_place && joint_exit_.serve(now, machine_.world(), logged()))
     events_.emplace_back(WindDown{is_sigterm_ignored()});
   if (peer_waits_.serve(now)) events_.emplace_back(PeersGone{});
 }
@@ -236,14 +239,29 @@ void WorldRunner::end_world_when_settled() {
 void WorldRunner::let_ranks_go() {
   RankBoard& board = *plan_.board;
   if (!board.is_leaving || board.may_go) return;
-  const auto is_saving = [&](const RankEntry& rank) { return rank.at_work && !rank.is_done; };
   if (!is_over(rebuilt_.set) && !supervision_.notice().ended) {
-    if (std::ranges::any_of(std::span(board.ranks).first(plan_.slots), is_saving)) return;
+    if (may_ranks_be_saving(plan_)) return;
     joint_exit_.note_ranks_gone();
     const Keeper* keeper = crew_.keeper();
     if (may_others_be_saving() || (keeper && keeper->unsettled())) return;
   }
   board.may_go = true;
+}
+
+void WorldRunner::wind_down_in_place() {
+  const WorldState& state = logged();
+  Keeper* keeper = crew_.keeper();
+  // Ranks that wait for their checkpoint have nothing to save, and the restore needs its fence.
+  const bool is_restoring = keeper && keeper->is_restoring() && state.current;
+  if (!is_restoring && joint_exit_.serve(current_time(), rebuilt_, state) && keeper)
+    keeper->leave_fence();
+  const bool is_asked = state.set == rebuilt_.set && state.current && state.is_winding_down();
+  if (wind_down_.serve(current_time(), {.world = is_asked ? state.set.version : Version(),
+                                        .has_job_ended = supervision_.notice().ended.has_value(),
+                                        .commits = membership_->commits(),
+                                        .grace = end_watch_.grace_facts()})) {
+    joint_exit_.note_ranks_gone();
+  }
 }
 
 void WorldRunner::look_for_locks(Time now) {
@@ -258,6 +276,7 @@ void WorldRunner::follow_rebuilds() {
     rebuilt_ = *std::move(world);
     watch_over(rebuilt_);
     gate_.note_world(rebuilt_.set);
+    if (!plan_.board->is_leaving) joint_exit_.begin();
     end_watch_.begin(current_time(), rebuilt_.set);
     if (const Result<> begun = keeper ? keeper->begin(rebuilt_) : Result<>(); !begun)
       events_.emplace_back(Unfit{begun.error().message});
@@ -317,6 +336,11 @@ void WorldRunner::complete(Signalled& signalled) {
   if (!signalled.asks_to_leave()) return;
   if (plan_.in_place && signalled.signal == SIGTERM) plan_.board->is_leaving = true;
   signalled.is_ignored = signalled.signal == SIGTERM && is_sigterm_ignored();
+  // Ranks that take the signal die, so their successors need a checkpoint and their places.
+  if (plan_.in_place &&
+      ((!crew_.keeper() && membership_->commits() == 0) || membership_->may_shrink()))
+    joint_exit_.keep_signal_here();
+  if (Keeper* keeper = crew_.keeper()) keeper->leave_fence();
   joint_exit_.note_signal(current_time(), signalled.signal, last_world());
   end_watch_.note_signal(current_time());
 }

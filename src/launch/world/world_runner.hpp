@@ -12,6 +12,7 @@
 #include "launch/world/end_watch.hpp"
 #include "launch/world/fence_command.hpp"
 #include "launch/world/hang_watch.hpp"
+#include "launch/world/in_place_wind_down.hpp"
 #include "launch/world/peer_waits.hpp"
 #include "launch/world/rank_group.hpp"
 #include "launch/world/speed_watch.hpp"
@@ -101,6 +102,7 @@ class WorldRunner {
   [[nodiscard]] std::optional<End> judge_last_seal();
   void end_world_when_settled();
   void let_ranks_go();
+  void wind_down_in_place();
   void look_for_locks(Time now);
   void follow_rebuilds();
   void watch_over(const World& world);
@@ -136,6 +138,7 @@ class WorldRunner {
   std::optional<Watchdog> watchdog_;
   std::optional<SpeedWatch> speed_watch_;  // whenever there is a watchdog
   JointExit joint_exit_{plan_};
+  InPlaceWindDown wind_down_{plan_};
   EndWatch end_watch_{plan_, crew_, supervision_, output_};
   EarlyFinish early_finish_{plan_, machine_.world(), supervision_};
   PeerWaits peer_waits_{plan_, machine_.world(), crew_, supervision_};

@@ -167,6 +167,19 @@ def test_an_exit_with_75_is_logged_while_it_waits_for_ranks_that_still_save(job)
     eventually(lambda: "ended with status 75" in job.pset("log", "--all").stdout)
 
 
+def test_one_launchers_sigterm_reaches_handlers_and_spares_the_other_ranks(job):
+    job.start([BIN / "mpi-leavers", "warned"], 8, mpi_job.SMALL_LAYOUT, flags=["--grace=10m"])
+    job.await_lines("awaits SIGTERM", 6)
+    job.launchers[2].terminate()
+    eventually(lambda: "SIGTERM" in job.pset("log", "--all").stdout)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        job.launchers[2].wait(2)  # for the world to end, if it would
+    (job.folder / "write").touch()
+    job.await_lines("^committed")
+    job.await_lines("rank [01] is one of 6", 4)  # they have rebuilt, and the leaves did not count
+    assert finish(job) == 0
+
+
 @pytest.mark.parametrize("play", ["saves", "closes"])
 def test_a_rank_that_alone_gets_sigterm_crashes(job, play):
     job.start([BIN / "mpi-leavers", play, 0], 6, mpi_job.SMALL_LAYOUT)
