@@ -9,3 +9,7 @@
   work done during it, and left later commits on the drained nodes.
 - **Test.** `tests/cases/keep/planned-move-never-comes-with-flush`.
 - **Cost.** None.
+
+The first fix let `pset publish --after-checkpoint` go ahead too. A model tester showed that the job
+then ended with 2, since no checkpoint fits a world of another size. Such a move is now refused:
+`tests/cases/keep/planned-resize-ends-a-job-that-flushes`.

@@ -28,10 +28,9 @@ bool is_wholly_on(const Bitmap& nodes, Observer& observer, const std::string& wo
   });
 }
 
-// Drained nodes may be switched off at once, so one of a checkpoint's two copies must be elsewhere.
-// It fits no world in which a set has shrunk.
-bool outlives_in_memory(const Bitmap& drained, Observer& observer) {
-  if (drained.count() != 1) return false;
+// A sealed checkpoint fits no world whose sets a publish has changed, or in which one has shrunk.
+bool keeps_the_roles(const Bitmap& drained, Observer& observer) {
+  if (drained.empty()) return false;
   const ViewHandle view = observer.latest();
   const auto goes = [&](uint32_t member) {
     return member != PSET_VACANT && drained.test(NodeId(observer.describe(member).node));
@@ -66,8 +65,16 @@ class CommitWatch {
     }
     const std::optional<MemoryCheckpoint> last = std::exchange(seen_, world.in_memory);
     if (!seen_ || !number_of(seen_) || !seen_->follows(last)) return std::nullopt;
-    // A commit with a `why` fits no next world.
-    if (seen_->why.empty() && outlives_in_memory(drained, observer) &&
+    // A commit with a `why` fits no next world. Drained nodes may be switched off at once, so one
+    // of its two copies must be elsewhere.
+    const bool fits = seen_->why.empty() && keeps_the_roles(drained, observer);
+    if (world.flush.terms && !fits) {
+      throw Failure(PSET_CONFLICT,
+                    "with --flush, no checkpoint of {} would fit its ranks after this move; see "
+                    "pset unpack and pset pack",
+                    world.name());
+    }
+    if (fits && drained.count() == 1 &&
         (is_one_of_many_ || !is_wholly_on(drained, observer, world.name()))) {
       return AfterCommit{seen_->world, true};
     }
