@@ -108,6 +108,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [end-by-exits](end-by-exits.md): One rule for an end by exits.
 - [daemons-stay](daemons-stay.md): When a signalled daemon may go.
 - [signs-of-an-end](signs-of-an-end.md): Logging a warning or a 75 when it happens.
+- [sound-scripts](sound-scripts.md): Which sound scripts can be told from failed ones.
 - [planner-ends-worlds](planner-ends-worlds.md): Why the planner ends worlds.
 
 ## Checkpoints
@@ -141,6 +142,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [in-place-worlds](in-place-worlds.md): Checkpoints in memory and hangs for the MPI library.
 - [mpi-cost-of-a-rebuild](mpi-cost-of-a-rebuild.md): What a rebuild costs a survivor.
 - [waits-of-mpi](waits-of-mpi.md): What ends each wait of the MPI library and the PMI servers.
+- [winding-down-in-place](winding-down-in-place.md): Passing one launcher's SIGTERM on under the MPI library.
 - [last-barrier](last-barrier.md): MPICH's last barrier.
 
 ## Overload and start-up
