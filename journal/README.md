@@ -174,6 +174,7 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [restart-time](restart-time.md): What a restart costs.
 - [slower-than-0.4](slower-than-0.4.md): Why a crash had become slower than in 0.4.0.
 - [lost-milliseconds](lost-milliseconds.md): What a crash has lost since 0.4.0, and a lost node at peak.
+- [cost-of-the-fixes-of-0.7](cost-of-the-fixes-of-0.7.md): What the fixes to 0.7.0 cost.
 - [cost-of-the-fixes-of-0.6](cost-of-the-fixes-of-0.6.md): What the fixes of 0.6.0 cost.
 
 ## Measurements

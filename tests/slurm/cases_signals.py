@@ -144,7 +144,7 @@ def test_the_time_limits_second_sigterm_costs_no_requeue(default_kill_wait, subm
 @pytest.mark.parametrize("mode", [[], ["--mpi"]], ids=["tasks", "mpi"])
 def test_a_requeue_at_the_time_limit_neither_waits_for_a_slow_rank_nor_cuts_it_short(
         default_kill_wait, submit, mode):
-    program = """[ "$SLURM_RESTART_COUNT" ] && exec touch resumed
+    program = """[ "$SLURM_RESTART_COUNT" ] && touch resumed && exec pset end
                  trap '[ $SLURM_PROCID != 0 ] || exit 75
                        trap "" TERM; sleep 20; touch saved; sleep 600' TERM
                  echo ready; while :; do sleep 0.1; done"""
@@ -152,6 +152,7 @@ def test_a_requeue_at_the_time_limit_neither_waits_for_a_slow_rank_nor_cuts_it_s
     eventually(lambda: not run("squeue", "--noheader") or job.restarts(), 180)
     assert job.restarts() == 1
     eventually((job.folder / "resumed").exists, 180)  # the first run has all of KillWait to go
+    assert job.exit_status() == 0
     assert (job.folder / "saved").exists()
 
 
