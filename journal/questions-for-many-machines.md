@@ -80,7 +80,7 @@ Agents were late for 6 of pset's 48 crashes, 2 of etcd's and 6 of ZooKeeper's. O
 
 **One repair took 5.0 s all the same, for another reason.** From 52 s into the run until 71, witnesses logged over 3,000 silences of the live nodes on two machines, the longest of 1,650 ms. Each silence that ends well lengthens the patience
 for a silent kernel, so verdicts took 1.05 s and then 2.0 to 2.1 s. A lost node's repair also waits up to 3 s for other silent nodes of its sets, and every node is in `coupled`. The node lost at 65.7 s waited 2.6 s, until the one lost at 68.2 s had its verdict too.
-The nine refused reads came between 64 and 67 s. Both rules did what they were made for, and no live node was evicted, so I changed neither. Their sum is in [the known issues](../docs/known-issues.md).
+The nine refused reads came between 64 and 67 s. Both rules did what they were made for, and no live node was evicted, so I changed neither. Their sum is in [the known issues](../README.md#known-issues).
 
 ## Does a real MPI world of 20,480 ranks come through faults with default settings?
 
