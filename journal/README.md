@@ -204,3 +204,4 @@ and the manual in `docs/` describes the present. `bugs/` has a short file for ea
 - [quick-build-and-isolated-tests](quick-build-and-isolated-tests.md): A quicker build, and isolated tests.
 - [chain-test](chain-test.md): A test for chains of jobs.
 - [cases-in-ci](cases-in-ci.md): Playing the testers' own scripts in CI.
+- [what-keeps-ci-from-passing](what-keeps-ci-from-passing.md): Two tests that fail now and then.
